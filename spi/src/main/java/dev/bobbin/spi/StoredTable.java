@@ -11,6 +11,7 @@ import dev.bobbin.spi.split.SplitSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Cached {@code TableContents}, bound to the session of one query. */
 public record StoredTable(TableHandle handle, TableContents contents, Session session) implements Table {
@@ -89,6 +90,16 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
     @Override
     public Map<List<Integer>, String> getOrderErrors(Column column) {
         return contents.getOrderErrors(column);
+    }
+
+    @Override
+    public List<List<Integer>> listUnverifiedOrders(Column column) {
+        return contents.listUnverifiedOrders(column);
+    }
+
+    @Override
+    public Table verifyOrders(Set<ColumnPart> parts) {
+        return new StoredTable(handle, contents.verifyOrders(parts), session);
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.bobbin.spi.split.SplitSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One version of a table, as a coordinator sees it. The planner offers it filters before it requests any statistics, then limits, and
@@ -53,6 +54,14 @@ public interface Table extends TableDescription {
     /** Lets the engine raise the error of an {@linkplain #canHaveUnreadableValues unreadable} or {@linkplain #canRefuseValues refused} value only for a row that the user may see. */
     default Optional<DeferredColumn> findDeferredColumn(Column column) {
         return Optional.empty();
+    }
+
+    /**
+     * Returns a table with the same handle whose scans fail for a value that one of {@code parts} would misorder. Those are among the {@linkplain
+     * #listUnverifiedOrders unverified} ones, and the query orders or copies them. This call follows all offers.
+     */
+    default Table verifyOrders(Set<ColumnPart> parts) {
+        return this;
     }
 
     /** Applies those conjuncts that the connector evaluates exactly as the engine does, and without an error. */

@@ -7,11 +7,17 @@ import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.spi.split.SplitSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The session-independent description of one version of a stored table. */
 public interface TableContents extends TableDescription {
     /** @param session that in which {@code filter} is evaluated on partition values */
     SplitSource openSplitSource(Session session, List<Column> columns, Expression filter);
+
+    /** See {@link Table#verifyOrders}. */
+    default TableContents verifyOrders(Set<ColumnPart> parts) {
+        return this;
+    }
 
     /** See {@link Table#applyLimit}. */
     default Optional<TableContents> applyLimit(Pushdown.RowLimit limit) {

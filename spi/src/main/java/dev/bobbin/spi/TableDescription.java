@@ -79,6 +79,11 @@ public interface TableDescription {
         return Map.of();
     }
 
+    /** Returns the paths of the other parts of {@code column} whose order only a scan can {@linkplain Table#verifyOrders verify}. */
+    default List<List<Integer>> listUnverifiedOrders(Column column) {
+        return List.of();
+    }
+
     /** Returns up to a few thousand rows from across the table, which stay valid. The same rows serve all columns. */
     Batch getSample(List<Column> columns);
 

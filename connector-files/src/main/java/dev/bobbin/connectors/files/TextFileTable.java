@@ -1,22 +1,26 @@
 package dev.bobbin.connectors.files;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.formats.text.OrderCheck;
 import dev.bobbin.formats.text.RowRange;
 import dev.bobbin.formats.text.TextColumn;
 import dev.bobbin.formats.text.TextFile;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.ColumnPart;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.TableContents;
 import dev.bobbin.spi.scan.PartitionPruner;
 import dev.bobbin.spi.split.ListedSplit;
 import dev.bobbin.spi.split.SplitSource;
 import dev.bobbin.spi.statistics.TableSampler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,12 +28,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** A fixed list of CSV or JSON Lines files. */
+/** A fixed list of CSV or JSON Lines files, whose scans apply the {@code orderChecks} of the {@code orderedParts}. */
 record TextFileTable(
         List<Column> columns,
         boolean infersColumns,
         Map<String, TextColumn> sampledColumns,
         Map<String, Map<List<Integer>, String>> orderErrors,
+        Map<String, List<OrderCheck>> orderChecks,
+        Set<ColumnPart> orderedParts,
         TableDirectory directory,
         List<TextFormat.FileHead> files,
         UnreadableFiles unreadableFiles,
@@ -74,6 +80,26 @@ record TextFileTable(
     }
 
     @Override
+    public List<List<Integer>> listUnverifiedOrders(Column column) {
+        return Lists.transform(orderChecks.getOrDefault(column.name(), List.of()), OrderCheck::path);
+    }
+
+    @Override
+    public TableContents verifyOrders(Set<ColumnPart> parts) {
+        return new TextFileTable(
+                columns,
+                infersColumns,
+                sampledColumns,
+                orderErrors,
+                orderChecks,
+                parts,
+                directory,
+                files,
+                unreadableFiles,
+                sampler);
+    }
+
+    @Override
     public List<Column> getHiddenColumns() {
         return directory.getHiddenColumns();
     }
@@ -97,6 +123,14 @@ record TextFileTable(
         Set<String> scannedNames = scannedColumns.stream().map(Column::name).collect(Collectors.toSet());
         Map<String, TextColumn> scannedSampledColumns =
                 new TreeMap<>(Maps.filterKeys(sampledColumns, scannedNames::contains));
+        Map<String, List<OrderCheck>> scannedChecks = new TreeMap<>();
+        for (String name : scannedNames) {
+            orderChecks.getOrDefault(name, List.of()).stream()
+                    .filter(check -> orderedParts.contains(new ColumnPart(name, check.path())))
+                    .forEach(check -> scannedChecks
+                            .computeIfAbsent(name, _ -> new ArrayList<>())
+                            .add(check));
+        }
         boolean requiresKnownFields =
                 infersColumns && columns.stream().allMatch(column -> scannedNames.contains(column.name()));
         return SplitSource.of(heads.stream().mapMulti((head, splits) -> {
@@ -114,6 +148,7 @@ record TextFileTable(
                         range,
                         pathColumns,
                         scannedSampledColumns,
+                        scannedChecks,
                         requiresKnownFields);
                 splits.accept(new ListedSplit(
                         new Split(rangeBytes, head.estimatedRowCount() / count, RecordCodec.encode(split)), 0));

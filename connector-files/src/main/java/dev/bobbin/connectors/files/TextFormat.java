@@ -17,6 +17,8 @@ import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.formats.text.CsvRecords;
 import dev.bobbin.formats.text.LargeRowPermit;
+import dev.bobbin.formats.text.OrderCheck;
+import dev.bobbin.formats.text.OrderVerifier;
 import dev.bobbin.formats.text.RowRange;
 import dev.bobbin.formats.text.TextColumn;
 import dev.bobbin.formats.text.TextFile;
@@ -42,11 +44,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +70,7 @@ final class TextFormat implements TableFormat {
      *
      * @param pathColumns the scanned columns that the file's path has and its first rows lack
      * @param sampledColumns the scanned columns of which the inspected rows say more than the SQL type
+     * @param orderChecks by column name, for the parts whose order the query depends on
      * @param requiresKnownFields true for a scan of all columns, which must not omit a field that the inspected rows lack
      */
     record TextSplit(
@@ -74,6 +79,7 @@ final class TextFormat implements TableFormat {
             RowRange range,
             List<String> pathColumns,
             Map<String, TextColumn> sampledColumns,
+            Map<String, List<OrderCheck>> orderChecks,
             boolean requiresKnownFields) {}
 
     /**
@@ -141,6 +147,7 @@ final class TextFormat implements TableFormat {
         Map<String, Type> types = new LinkedHashMap<>();
         Map<String, TextColumn> sampledColumns = new HashMap<>();
         Map<String, Map<List<Integer>, String>> orderErrors = new HashMap<>();
+        Map<String, List<OrderCheck>> orderChecks = new HashMap<>();
         Set<String> searchedNames = Set.copyOf(Maps.filterEntries(
                         inspection.columns(),
                         column -> declaration.inferColumns()
@@ -159,6 +166,7 @@ final class TextFormat implements TableFormat {
             if (!column.equals(TextColumn.of(name, type, true))) {
                 sampledColumns.put(name, column);
             }
+            orderChecks.put(name, inference.listOrderChecks(complete));
             orderErrors.put(
                     name,
                     Maps.transformValues(
@@ -179,6 +187,7 @@ final class TextFormat implements TableFormat {
                     new RowRange(0, head.sampleEndOffset()),
                     head.pathColumns(),
                     Map.of(),
+                    Map.of(),
                     false);
             return new TableSampler.Part(
                     head.inspectedRowCount(),
@@ -189,6 +198,8 @@ final class TextFormat implements TableFormat {
                 declaration.inferColumns(),
                 sampledColumns,
                 orderErrors,
+                orderChecks,
+                Set.of(),
                 table,
                 heads,
                 unreadableFiles,
@@ -289,10 +300,11 @@ final class TextFormat implements TableFormat {
         long maxBytes = Math.min(MAX_INSPECTED_BYTES_PER_FILE, maxSearchedBytes / Math.max(1, files.size()));
         boolean isComplete = true;
         for (List<FileEntry> group : Lists.partition(files, FILES_PER_INSPECTION)) {
-            for (Search search : unreadableFiles.loadReadable(
-                    group,
-                    ParallelLoader.MAX_CONCURRENT_READS,
-                    entry -> searchFile(directory, entry, names, maxBytes))) {
+            for (Search search : unreadableFiles.loadReadable(group, ParallelLoader.MAX_CONCURRENT_READS, entry -> {
+                try (LargeRowPermit permit = new LargeRowPermit()) {
+                    return searchFile(directory, entry, names, maxBytes, _ -> false, permit::acquire);
+                }
+            })) {
                 isComplete &= search.isComplete();
                 search.columns()
                         .forEach((name, column) -> getInference(inspection.columns(), name, directory)
@@ -302,13 +314,19 @@ final class TextFormat implements TableFormat {
         return isComplete;
     }
 
-    private Search searchFile(TableDirectory directory, FileEntry entry, Set<String> names, long maxBytes) {
+    /** @param stopCondition is tested after each row */
+    private Search searchFile(
+            TableDirectory directory,
+            FileEntry entry,
+            Set<String> names,
+            long maxBytes,
+            Predicate<Map<String, TypeInference>> stopCondition,
+            Runnable largeRowListener) {
         Map<String, TypeInference> seen = new LinkedHashMap<>();
-        try (LargeRowPermit permit = new LargeRowPermit();
-                TextFile file = new TextFile(storage, entry, permit::acquire)) {
+        try (TextFile file = new TextFile(storage, entry, largeRowListener)) {
             file.omitLineNumbers();
             TextRecords records = openRecords(file, directory.options(), directory.getPartition(entry), RowRange.ALL);
-            for (long sizeBytes = 0; sizeBytes < maxBytes && records.hasNext(); ) {
+            for (long sizeBytes = 0; sizeBytes < maxBytes && !stopCondition.test(seen) && records.hasNext(); ) {
                 ThreadControl.yieldIfNeeded();
                 TextRecord record = records.next();
                 sizeBytes += Math.max(1, record.getSizeBytes());
@@ -395,17 +413,21 @@ final class TextFormat implements TableFormat {
                         return record;
                     }),
                     columns,
-                    column -> createAppender(
-                            records,
-                            split.sampledColumns()
-                                    .getOrDefault(
-                                            column.name(),
-                                            TextColumn.of(
-                                                    column.name(),
-                                                    column.type(),
-                                                    !declaredNames.contains(column.name()))),
-                            Suppliers.memoize(() -> partition.getValue(column, entry)),
-                            split.pathColumns().contains(column.name())),
+                    column -> {
+                        TextColumn textColumn = split.sampledColumns()
+                                .getOrDefault(
+                                        column.name(),
+                                        TextColumn.of(
+                                                column.name(), column.type(), !declaredNames.contains(column.name())));
+                        return createAppender(
+                                records,
+                                textColumn,
+                                split.orderChecks().getOrDefault(column.name(), List.of()).stream()
+                                        .map(check -> createVerifier(directory, entry, textColumn, check))
+                                        .collect(Collectors.toCollection(ArrayList::new)),
+                                Suppliers.memoize(() -> partition.getValue(column, entry)),
+                                split.pathColumns().contains(column.name()));
+                    },
                     file::close,
                     TextRecord::getSizeBytes);
         } catch (RuntimeException e) {
@@ -414,15 +436,37 @@ final class TextFormat implements TableFormat {
         }
     }
 
-    /** @param prunedByPath whether files are pruned by {@code partitionValue}, so that no row may have another */
+    private OrderVerifier createVerifier(
+            TableDirectory directory, FileEntry entry, TextColumn column, OrderCheck check) {
+        return new OrderVerifier(column, check, condition -> {
+            Predicate<Map<String, TypeInference>> isFound =
+                    seen -> seen.values().stream().anyMatch(condition);
+            return isFound.test(searchFile(directory, entry, Set.of(column.name()), Long.MAX_VALUE, isFound, () -> {})
+                    .columns());
+        });
+    }
+
+    /**
+     * @param verifiers loses those that have finished
+     * @param prunedByPath whether files are pruned by {@code partitionValue}, so that no row may have another
+     */
     private static BiConsumer<TextRecord, VectorBuilder> createAppender(
-            TextRecords records, TextColumn column, Supplier<Value> partitionValue, boolean prunedByPath) {
+            TextRecords records,
+            TextColumn column,
+            List<OrderVerifier> verifiers,
+            Supplier<Value> partitionValue,
+            boolean prunedByPath) {
         BiPredicate<TextRecord, VectorBuilder> canonicalAppender = records.createCanonicalAppender(column);
         return (row, builder) -> {
-            if (!prunedByPath && canonicalAppender.test(row, builder)) {
+            if (!prunedByPath && verifiers.isEmpty() && canonicalAppender.test(row, builder)) {
                 return;
             }
-            Value value = row.findValue(column).orElseGet(partitionValue);
+            Optional<Value> stored = row.findValue(column);
+            if (stored.isPresent() && !verifiers.isEmpty()) {
+                verifiers.forEach(verifier -> verifier.verifyValue(row, stored.get()));
+                verifiers.removeIf(OrderVerifier::isFinished);
+            }
+            Value value = stored.orElseGet(partitionValue);
             if (prunedByPath && !value.equals(partitionValue.get())) {
                 throw row.createError("the value of %s differs from that in the file's path".formatted(column.name()));
             }

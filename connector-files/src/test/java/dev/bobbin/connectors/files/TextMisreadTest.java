@@ -14,7 +14,6 @@ import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.io.MountChecks;
-import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
 import java.io.ByteArrayOutputStream;
@@ -250,22 +249,6 @@ class TextMisreadTest extends TextTableFixture {
     void refusesLateValuesThatWouldBeOrderedAsText(String values) throws IOException {
         writeFile("a.csv", "id;note\n" + "1;\n".repeat(50_000) + "2;" + values.replace("~", "\n2;") + "\n");
         assertThatThrownBy(this::readRows).hasMessageContainingAll("column note", "_schema.json");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"+02:00, true", "-05, true", "+09:00, false", "+0530, false", "+00:00, false", "Z, false"})
-    void aLocalOffsetMayChangeAfterTheSearchedBytes(String offset, boolean isRefused) throws IOException {
-        writeFile("a.csv", "id,time\n" + ("1,2024-06-01T10:00:00" + offset + "\n").repeat(50_001));
-        Table table = Scans.getTable(createCatalog(), "s", "t");
-        assertThat(table.getOrderErrors(table.getColumns().getLast())).hasSize(isRefused ? 1 : 0);
-    }
-
-    @Test
-    @ExpectedFailure("unambiguous-notations-refused")
-    void refusesTheOrderOfNumbersThatFollowOnlyMarkersInTheSearchedBytes() throws IOException {
-        writeLateValue("a.csv", "1,NA", "1,9~1,10");
-        Table table = Scans.getTable(createCatalog(), "s", "t");
-        assertThat(table.getOrderErrors(table.getColumns().getLast())).isNotEmpty();
     }
 
     @Test

@@ -1,14 +1,9 @@
 package dev.bobbin.formats.text;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Suppliers;
-import java.time.ZoneId;
 import java.util.EnumSet;
-import java.util.Objects;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -74,18 +69,8 @@ final class LocalNotations {
 
     private static final Pattern UTC_SUFFIX = Pattern.compile("(?:Z|UTC|\\+00(?::?00)?)$");
 
-    private static final Pattern OFFSET_SUFFIX = Pattern.compile("([+-]\\d\\d)(?::?(\\d\\d))?$");
-
-    /** The offsets between which some zone now changes each year. */
-    private static final Supplier<Set<String>> SEASONAL_OFFSETS =
-            Suppliers.memoize(() -> ZoneId.getAvailableZoneIds().stream()
-                    .flatMap(id -> ZoneId.of(id).getRules().getTransitionRules().stream())
-                    .map(rule -> rule.getOffsetAfter().getId())
-                    .collect(Collectors.toSet()));
-
-    private enum Cause {
+    enum Cause {
         OFFSET("timestamps with different offsets, zones or fractional digits"),
-        LATE_OFFSET("timestamps whose offset from UTC may change after the inspected rows"),
         LOCAL_NUMBER("numbers with separators or units, such as decimal commas"),
         LOCAL_DATE("dates or times that are not in the ISO format"),
         MARKER("markers such as n/a among numbers or dates, which nullValues can name"),
@@ -98,6 +83,9 @@ final class LocalNotations {
         }
     }
 
+    /** The state after values without ordinary text. */
+    record Summary(List<Cause> causes, @Nullable String timestampFormat, long valueCount, long codeCount) {}
+
     private final Set<Cause> causes = EnumSet.noneOf(Cause.class);
     private @Nullable String timestampFormat;
     private long valueCount;
@@ -106,6 +94,15 @@ final class LocalNotations {
     private long codeCount;
 
     private boolean hasOrdinaryText;
+
+    LocalNotations() {}
+
+    LocalNotations(Summary summary) {
+        causes.addAll(summary.causes());
+        timestampFormat = summary.timestampFormat();
+        valueCount = summary.valueCount();
+        codeCount = summary.codeCount();
+    }
 
     static boolean isMarker(String text) {
         return MISSING_VALUE.matcher(text).matches()
@@ -182,12 +179,16 @@ final class LocalNotations {
                 && !UTC_SUFFIX.matcher(timestampFormat).find();
     }
 
-    private static boolean mayHaveDaylightSavingTime(String format) {
-        Matcher offset = OFFSET_SUFFIX.matcher(format);
-        return !offset.find()
-                || SEASONAL_OFFSETS
-                        .get()
-                        .contains(offset.group(1) + ":" + Objects.requireNonNullElse(offset.group(2), "00"));
+    boolean hasOrdinaryText() {
+        return hasOrdinaryText;
+    }
+
+    boolean hasTextInFirstRow() {
+        return causes.contains(Cause.FIRST_ROW);
+    }
+
+    Summary summarizeValues() {
+        return new Summary(List.copyOf(causes), timestampFormat, valueCount, codeCount);
     }
 
     void addOrdinaryText() {
@@ -203,12 +204,25 @@ final class LocalNotations {
     }
 
     /** Returns what keeps the column's numbers or dates from being read as such. It names no value, which the user may not be allowed to see. */
-    Optional<String> describeCauses(boolean complete) {
-        if (!complete && mayChangeOffset() && mayHaveDaylightSavingTime(requireNonNull(timestampFormat))) {
-            return Optional.of(Cause.LATE_OFFSET.description);
-        }
+    Optional<String> describeCauses() {
         return hasOrdinaryText || valueCount < 2 || valueCount == codeCount || causes.isEmpty()
                 ? Optional.empty()
-                : Optional.of(causes.stream().map(cause -> cause.description).collect(Collectors.joining(", and ")));
+                : Optional.of(joinCauses());
+    }
+
+    /**
+     * Like {@link #describeCauses} for a split, which has added one value to {@code earlier}. Other splits may have further values, so one
+     * number suffices, and so does a local offset that the inspected rows lack.
+     */
+    Optional<String> describeLateCauses(LocalNotations earlier) {
+        if (earlier.timestampFormat == null && mayChangeOffset()) {
+            return Optional.of("timestamps whose offset from UTC the inspected rows do not show");
+        }
+        boolean isChanged = valueCount > earlier.valueCount || !causes.equals(earlier.causes);
+        return isChanged && mayBeMisordered() && valueCount > codeCount ? Optional.of(joinCauses()) : Optional.empty();
+    }
+
+    private String joinCauses() {
+        return causes.stream().map(cause -> cause.description).collect(Collectors.joining(", and "));
     }
 }

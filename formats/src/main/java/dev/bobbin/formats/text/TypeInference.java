@@ -1,5 +1,7 @@
 package dev.bobbin.formats.text;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
@@ -7,6 +9,7 @@ import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -15,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,33 +124,65 @@ public final class TypeInference {
     /** Returns why parts of the column are {@code varchar} although their values are numbers or dates, by the indexes of the row fields that lead to them. */
     public Map<List<Integer>, String> listTextCauses(boolean complete) {
         Map<List<Integer>, String> causes = new LinkedHashMap<>();
-        addTextCauses(getType(complete), List.of(), complete, causes);
+        visitTextParts(
+                getType(complete),
+                List.of(),
+                (path, part) -> part.findTextCause().ifPresent(cause -> causes.put(path, cause)));
         return causes;
     }
 
-    private void addTextCauses(Type type, List<Integer> path, boolean complete, Map<List<Integer>, String> causes) {
+    /** Returns the parts that have no {@linkplain #listTextCauses cause} so far, but can get one from the rows that were not inspected. */
+    public List<OrderCheck> listOrderChecks(boolean complete) {
+        List<OrderCheck> checks = new ArrayList<>();
+        visitTextParts(getType(complete), List.of(), (path, part) -> {
+            if (!complete
+                    && !part.notations.hasOrdinaryText()
+                    && part.findTextCause().isEmpty()) {
+                checks.add(new OrderCheck(path, part.notations.summarizeValues()));
+            }
+        });
+        return checks;
+    }
+
+    private void visitTextParts(Type type, List<Integer> path, BiConsumer<List<Integer>, TypeInference> visitor) {
         switch (type) {
-            case VarcharType _ -> findTextCause(complete).ifPresent(cause -> causes.put(path, cause));
-            case ArrayType array -> getElements().addTextCauses(array.elementType(), path, complete, causes);
-            case MapType mapType -> getElements().addTextCauses(mapType.valueType(), path, complete, causes);
+            case VarcharType _ -> visitor.accept(path, this);
+            case ArrayType array -> getElements().visitTextParts(array.elementType(), path, visitor);
+            case MapType mapType -> getElements().visitTextParts(mapType.valueType(), path, visitor);
             case RowType row -> {
                 int index = 0;
                 for (TypeInference field : fields.values()) {
-                    field.addTextCauses(
+                    field.visitTextParts(
                             row.fields().get(index).type(),
                             Stream.concat(path.stream(), Stream.of(index++)).toList(),
-                            complete,
-                            causes);
+                            visitor);
                 }
             }
             default -> {}
         }
     }
 
-    private Optional<String> findTextCause(boolean complete) {
+    private Optional<String> findTextCause() {
         return kinds.equals(EnumSet.of(Kind.NUMBER))
                 ? Optional.of("numbers that may be codes, such as 10.50 beside 3.5, or that have too many digits")
-                : notations.describeCauses(complete);
+                : notations.describeCauses();
+    }
+
+    /** Returns whether the part at {@code path} has had ordinary text. {@code type} is the column's, which other rows have determined. */
+    boolean hasOrdinaryText(Type type, List<Integer> path) {
+        return switch (type) {
+            case ArrayType array -> getElements().hasOrdinaryText(array.elementType(), path);
+            case MapType mapType -> {
+                convertToMap();
+                yield getElements().hasOrdinaryText(mapType.valueType(), path);
+            }
+            case RowType row -> {
+                RowType.Field field = row.fields().get(path.getFirst());
+                yield getField(requireNonNull(field.name()))
+                        .hasOrdinaryText(field.type(), path.subList(1, path.size()));
+            }
+            default -> notations.hasOrdinaryText();
+        };
     }
 
     /** See {@link NumberInference#addDecimalComma}. */

@@ -1,6 +1,8 @@
 package dev.bobbin.planner.logical;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.thread.ThreadControl;
@@ -15,15 +17,21 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.plan.node.TableHandle;
+import dev.bobbin.spi.ColumnPart;
+import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableDescription;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Refuses a plan that orders by a column with an {@linkplain TableDescription#getOrderErrors order error}. Other uses of the column are right. */
+/**
+ * Refuses a plan that orders by a column with an {@linkplain TableDescription#getOrderErrors order error}, and finds the {@linkplain
+ * TableDescription#listUnverifiedOrders unverified orders} that it uses. Other uses of such columns are right.
+ */
 public final class TextOrderChecker {
     private static final Set<String> COMPARING_FUNCTIONS = Set.of(
             Operators.LESS_THAN,
@@ -68,48 +76,61 @@ public final class TextOrderChecker {
     /** These return a part of their first argument. */
     private static final Set<String> LOOKUPS = Set.of(Operators.SUBSCRIPT, "element_at");
 
-    /** Each message is that of the part to which its path of row fields leads. */
-    private final Map<ColumnReference, Map<List<Integer>, String>> errorsByColumn = new HashMap<>();
+    /**
+     * A part of a value that comes from {@code source} in a scan of {@code table}.
+     *
+     * @param path the row fields that lead to the part in the value
+     * @param error null if the order is unverified
+     */
+    private record Hazard(
+            List<Integer> path,
+            TableHandle table,
+            ColumnPart source,
+            @Nullable String error) {
+        Hazard withPath(List<Integer> newPath) {
+            return new Hazard(List.copyOf(newPath), table, source, error);
+        }
+    }
 
+    private final SetMultimap<ColumnReference, Hazard> hazardsByColumn = LinkedHashMultimap.create();
+    private final SetMultimap<TableHandle, ColumnPart> unverifiedParts = HashMultimap.create();
     private final Set<SharedRelation> visitedSources = new HashSet<>();
 
     private TextOrderChecker() {}
 
-    public static void check(LogicalNode root) {
-        new TextOrderChecker().checkNode(root);
-    }
-
-    /** Refuses {@code relation} as the source of a new table, whose columns would be ordinary text. */
-    public static void checkCopy(LogicalRelation relation) {
+    /**
+     * Returns the parts whose order the scans must verify.
+     *
+     * @param isCopy whether {@code relation} is the source of a new table, whose columns would be ordinary text
+     */
+    public static SetMultimap<TableHandle, ColumnPart> check(LogicalRelation relation, boolean isCopy) {
         TextOrderChecker checker = new TextOrderChecker();
         checker.checkNode(relation.node());
-        checker.refuseErrors(relation.columns(), "Cannot copy %s. To copy it as text, append || '' to it");
+        if (isCopy) {
+            checker.requireOrder(relation.columns(), "Cannot copy %s. To copy it as text, append || '' to it");
+        }
+        return checker.unverifiedParts;
     }
 
     private void checkNode(LogicalNode node) {
         ThreadControl.yieldIfNeeded();
         node.getInputs().forEach(this::checkNode);
         if (node instanceof ScanNode scan) {
-            for (ColumnReference output : scan.outputs()) {
-                Column column = scan.getColumn(output);
-                addErrors(
-                        output,
-                        Maps.transformEntries(
-                                scan.table().getOrderErrors(column),
-                                (path, cause) -> "%scolumn %s of %s: %s"
-                                        .formatted(
-                                                path.isEmpty() ? "" : "a field in ",
-                                                column.name(),
-                                                scan.table().getHandle(),
-                                                cause)));
-            }
+            scan.outputs().forEach(output -> addScanHazards(scan.table(), scan.getColumn(output), output));
         } else if (node instanceof SharedNode shared && visitedSources.add(shared.source())) {
             checkNode(shared.source().getRows().node());
         }
-        if (!errorsByColumn.isEmpty()) {
+        if (!hazardsByColumn.isEmpty()) {
             node.getExpressions().forEach(this::checkExpression);
             checkOperator(node);
         }
+    }
+
+    private void addScanHazards(Table table, Column column, ColumnReference output) {
+        BiConsumer<List<Integer>, @Nullable String> adder = (path, error) -> hazardsByColumn.put(
+                output, new Hazard(path, table.getHandle(), new ColumnPart(column.name(), path), error));
+        table.getOrderErrors(column).forEach(adder);
+        table.listUnverifiedOrders(column).forEach(path -> adder.accept(path, null));
     }
 
     private void checkOperator(LogicalNode node) {
@@ -141,7 +162,8 @@ public final class TextOrderChecker {
             if (collection.type() instanceof ArrayType(RowType row)
                     && !unnest.addedColumns().get(outputIndex).type().equals(row)) {
                 for (int field = 0; field < row.fields().size(); field++) {
-                    addErrors(unnest.addedColumns().get(outputIndex++), selectField(findErrors(collection), field));
+                    hazardsByColumn.putAll(
+                            unnest.addedColumns().get(outputIndex++), selectField(findHazards(collection), field));
                 }
             } else {
                 outputIndex += collection.type() instanceof MapType ? 1 : 0;
@@ -168,12 +190,23 @@ public final class TextOrderChecker {
     }
 
     private void checkOrder(List<? extends Expression> values) {
-        refuseErrors(values, "Cannot order or compare %s");
+        requireOrder(values, "Cannot order or compare %s");
     }
 
-    private void refuseErrors(List<? extends Expression> values, String template) {
-        values.forEach(value -> findErrors(value).values().forEach(message -> {
-            throw new BobbinException(StandardErrorCode.TYPE_MISMATCH, template.formatted(message));
+    private void requireOrder(List<? extends Expression> values, String template) {
+        values.forEach(value -> findHazards(value).forEach(hazard -> {
+            ColumnPart source = hazard.source();
+            if (hazard.error() != null) {
+                throw new BobbinException(
+                        StandardErrorCode.TYPE_MISMATCH,
+                        template.formatted("%scolumn %s of %s: %s"
+                                .formatted(
+                                        source.path().isEmpty() ? "" : "a field in ",
+                                        source.columnName(),
+                                        hazard.table(),
+                                        hazard.error())));
+            }
+            unverifiedParts.put(hazard.table(), source);
         }));
     }
 
@@ -184,46 +217,37 @@ public final class TextOrderChecker {
     }
 
     private void passValue(Expression value, ColumnReference output) {
-        addErrors(output, findErrors(value));
+        hazardsByColumn.putAll(output, findHazards(value));
     }
 
-    private void addErrors(ColumnReference output, Map<List<Integer>, String> errors) {
-        if (!errors.isEmpty()) {
-            Map<List<Integer>, String> added = new LinkedHashMap<>(errors);
-            errorsByColumn.computeIfAbsent(output, _ -> new LinkedHashMap<>()).putAll(added);
-        }
-    }
-
-    private Map<List<Integer>, String> findErrors(Expression value) {
+    private List<Hazard> findHazards(Expression value) {
         if (value instanceof ColumnReference column) {
-            return errorsByColumn.getOrDefault(column, Map.of());
+            return List.copyOf(hazardsByColumn.get(column));
         }
         if (!(value instanceof Expression.Call(String name, List<Expression> arguments, Type type))
                 || !(type instanceof VarcharType || ExpressionProperties.isNested(type))) {
-            return Map.of();
+            return List.of();
         }
         if (name.equals(Operators.FIELD)
                 && arguments.get(1) instanceof Expression.Literal(Type _, Value.LongValue(long field))) {
-            return selectField(findErrors(arguments.getFirst()), field);
+            return selectField(findHazards(arguments.getFirst()), field);
         }
-        Map<List<Integer>, String> errors = new LinkedHashMap<>();
+        List<Hazard> hazards = new ArrayList<>();
         for (int index = 0; index < arguments.size(); index++) {
             List<Integer> prefix = name.equals(Operators.ROW) ? List.of(index) : List.of();
             if (!prefix.isEmpty() || (PASSING_FUNCTIONS.contains(name) && (index == 0 || !LOOKUPS.contains(name)))) {
-                findErrors(arguments.get(index))
-                        .forEach((path, message) -> errors.put(Columns.concat(prefix, path), message));
+                findHazards(arguments.get(index))
+                        .forEach(hazard -> hazards.add(hazard.withPath(Columns.concat(prefix, hazard.path()))));
             }
         }
-        return errors;
+        return hazards;
     }
 
-    private static Map<List<Integer>, String> selectField(Map<List<Integer>, String> rowErrors, long field) {
-        Map<List<Integer>, String> errors = new LinkedHashMap<>();
-        rowErrors.forEach((path, message) -> {
-            if (!path.isEmpty() && path.getFirst() == field) {
-                errors.put(path.subList(1, path.size()), message);
-            }
-        });
-        return errors;
+    private static List<Hazard> selectField(List<Hazard> rowHazards, long field) {
+        return rowHazards.stream()
+                .filter(hazard -> !hazard.path().isEmpty() && hazard.path().getFirst() == field)
+                .map(hazard ->
+                        hazard.withPath(hazard.path().subList(1, hazard.path().size())))
+                .toList();
     }
 }

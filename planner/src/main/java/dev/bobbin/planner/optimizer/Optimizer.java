@@ -1,9 +1,12 @@
 package dev.bobbin.planner.optimizer;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.node.PlanNode;
+import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
 import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.conversion.NodeConverter;
@@ -38,7 +41,9 @@ import dev.bobbin.planner.rewrite.ScanErrorDeferral;
 import dev.bobbin.planner.rewrite.SelfJoinRewriter;
 import dev.bobbin.planner.rewrite.SpatialJoinPartitioner;
 import dev.bobbin.planner.rewrite.WindowReorderer;
+import dev.bobbin.spi.ColumnPart;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -58,11 +63,12 @@ public final class Optimizer {
                 .equals("PARTITIONED");
     }
 
-    public OptimizedPlan optimize(AnalyzedNode query, Subqueries subqueries) {
+    /** @param isCopy see {@link TextOrderChecker#check} */
+    public OptimizedPlan optimize(AnalyzedNode query, Subqueries subqueries, boolean isCopy) {
         LogicalRelation relation = new NodeConverter(allocator, simplifier, subqueries).convertQuery(query);
         LogicalPlanChecker.check(relation, "Conversion");
         LogicalRelation pruned = ColumnPruner.prune(relation);
-        TextOrderChecker.check(pruned.node());
+        SetMultimap<TableHandle, ColumnPart> orderedParts = TextOrderChecker.check(pruned, isCopy);
         Estimator estimator = new Estimator(evaluator);
 
         LogicalNode node = SharedRelationOptimizer.optimize(pruned, each -> applyPasses(each, estimator))
@@ -73,17 +79,21 @@ public final class Optimizer {
 
         return new OptimizedPlan(
                 root,
-                translator.getTables(),
+                new LinkedHashMap<>(Maps.transformEntries(
+                        translator.getTables(),
+                        (handle, table) -> orderedParts.containsKey(handle)
+                                ? table.verifyOrders(orderedParts.get(handle))
+                                : table)),
                 columns -> estimator
                         .estimate(node)
                         .countDistinct(
                                 columns.stream().map(relation.columns()::get).toList()));
     }
 
-    /** See {@link TextOrderChecker#checkCopy}. */
+    /** Fails as {@link #optimize} would for the order of a copy's columns. */
     public void checkCopy(AnalyzedNode query, Subqueries subqueries) {
-        TextOrderChecker.checkCopy(
-                ColumnPruner.prune(new NodeConverter(allocator, simplifier, subqueries).convertQuery(query)));
+        var _ = TextOrderChecker.check(
+                ColumnPruner.prune(new NodeConverter(allocator, simplifier, subqueries).convertQuery(query)), true);
     }
 
     private LogicalRelation applyPasses(LogicalRelation relation, Estimator estimator) {

@@ -114,7 +114,7 @@ final class MaterializedViewStatements {
                         SaveMode.REPLACE,
                         stored.table()));
         return WritePlanner.of(write, REFRESH, true, context)
-                .planAppend(new Relation(
+                .planCopy(new Relation(
                         rows,
                         rows.outputs().stream()
                                 .map(symbol -> Field.of(null, symbol))

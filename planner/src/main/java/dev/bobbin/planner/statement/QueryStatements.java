@@ -175,7 +175,7 @@ final class QueryStatements {
 
     private static PlannedStatement.Query optimizeQuery(Query query, AnalysisContext context, boolean analyze) {
         Relation relation = QueryAnalyzer.analyzeQuery(query, context);
-        OptimizedPlan plan = optimizeRelation(relation, context);
+        OptimizedPlan plan = optimizeRelation(relation, context, false);
         return new PlannedStatement.Query(
                 new QueryPlan(plan.root(), relation.getColumns()),
                 plan.tables(),
@@ -183,10 +183,10 @@ final class QueryStatements {
                 context.getPrivilegedReadCount() > 0);
     }
 
-    static OptimizedPlan optimizeRelation(Relation relation, AnalysisContext context) {
+    static OptimizedPlan optimizeRelation(Relation relation, AnalysisContext context, boolean isCopy) {
         OptimizedPlan plan = Redaction.callRedacting(
                 context.getPrivilegedReadCount() > 0,
-                () -> new Optimizer(context.getSession()).optimize(relation.node(), context.getSubqueries()));
+                () -> new Optimizer(context.getSession()).optimize(relation.node(), context.getSubqueries(), isCopy));
         checkEncoding(plan.root(), relation.getColumns());
         return plan;
     }

@@ -79,7 +79,7 @@ final class TableStatements {
                 TableProperties.evaluateAll(node.getProperties(), target.catalog(), false, context));
         WritePlan write = beginCreate(target, definition, mode, targets);
         WritePlanner planner = WritePlanner.of(write, CREATE_TABLE, true, context);
-        return node.isWithData() ? planner.planAppend(rows) : new PlannedStatement.Change(planner.change());
+        return node.isWithData() ? planner.planCopy(rows) : new PlannedStatement.Change(planner.change());
     }
 
     static PlannedStatement planDrop(DropTable node, AnalysisContext context) {

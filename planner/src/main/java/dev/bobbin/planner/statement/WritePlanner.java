@@ -34,13 +34,24 @@ record WritePlanner(PlannedChange change, WritePlan write, AnalysisContext conte
     }
 
     PlannedStatement planAppend(Relation rows) {
-        return planAppend(
-                rows, IntStream.range(0, write.columns().size()).boxed().toList());
+        return planAppend(rows, listAllColumns());
+    }
+
+    /** Plans the rows of a table that takes its column types from them. */
+    PlannedStatement planCopy(Relation rows) {
+        return planAppend(rows, listAllColumns(), QueryStatements.optimizeRelation(rows, context, true));
+    }
+
+    private List<Integer> listAllColumns() {
+        return IntStream.range(0, write.columns().size()).boxed().toList();
     }
 
     /** @param targetColumns the index in {@code write} of each column of {@code rows}; other columns get nulls */
     PlannedStatement planAppend(Relation rows, List<Integer> targetColumns) {
-        OptimizedPlan query = QueryStatements.optimizeRelation(rows, context);
+        return planAppend(rows, targetColumns, QueryStatements.optimizeRelation(rows, context, false));
+    }
+
+    private PlannedStatement planAppend(Relation rows, List<Integer> targetColumns, OptimizedPlan query) {
         List<Expression> sources = Expressions.referenceAll(rows.getTypes());
         List<Expression> values = new ArrayList<>();
         for (ColumnDefinition column : write.columns()) {
@@ -56,7 +67,7 @@ record WritePlanner(PlannedChange change, WritePlan write, AnalysisContext conte
      * together by their old file, and those without one by their partition. The new rows are not sorted.
      */
     PlannedStatement planRowChange(RowChangeAnalyzer.Result changed) {
-        OptimizedPlan query = QueryStatements.optimizeRelation(changed.rows(), context);
+        OptimizedPlan query = QueryStatements.optimizeRelation(changed.rows(), context, false);
         List<Expression> values =
                 new ArrayList<>(Expressions.referenceAll(changed.rows().getTypes()));
         for (int index = 0; index < write.columns().size(); index++) {
