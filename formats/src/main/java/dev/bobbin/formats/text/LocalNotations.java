@@ -179,6 +179,30 @@ final class LocalNotations {
                 && !UTC_SUFFIX.matcher(timestampFormat).find();
     }
 
+    /**
+     * Returns whether, in a column of timestamps, {@code text} differs from the value {@code added} only in digits before the offset. That takes a
+     * fraction of the time of {@link #addValue}.
+     */
+    boolean hasTimestampFormatOf(String added, String text) {
+        int length = text.length();
+        if (timestampFormat == null || length != added.length() || length < "2024-01-01T10:00Z".length()) {
+            return false;
+        }
+        int digitEnd = text.endsWith("Z") ? length : length - "+01:00".length();
+        for (int index = 0; index < length; index++) {
+            char first = added.charAt(index);
+            char second = text.charAt(index);
+            if (first != second && (index >= digitEnd || !isDigit(first) || !isDigit(second))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isDigit(char character) {
+        return character >= '0' && character <= '9';
+    }
+
     boolean hasOrdinaryText() {
         return hasOrdinaryText;
     }

@@ -3,6 +3,8 @@ package dev.bobbin.formats.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
@@ -71,7 +73,7 @@ public final class OrderVerifier {
 
     /** A refused value leaves the state unchanged, since a scan continues after the error in a row that the user may not see. */
     private void verifyText(TextRecord row, String text) {
-        if (text.isEmpty() || text.equals(lastText)) {
+        if (text.isEmpty() || text.equals(lastText) || notations.hasTimestampFormatOf(lastText, text)) {
             return;
         }
         LocalNotations extended = new LocalNotations();
@@ -79,13 +81,15 @@ public final class OrderVerifier {
         extended.addValue(text, false);
         Optional<String> causes = extended.describeLateCauses(notations);
         if (causes.isPresent() && !fileHasOrdinaryText.get()) {
-            throw row.createError(
+            BobbinException error = row.createError(
                     "cannot order, compare or copy %scolumn %s: it is read as text, but with this row it has %s. Convert it in the query, or declare its type in %s, as varchar to compare the text"
                             .formatted(
                                     path.isEmpty() ? "" : "a field in ",
                                     column.name(),
                                     causes.get(),
                                     TextOptions.DECLARATION_FILE_NAME));
+            throw new BobbinException(
+                    StandardErrorCode.TYPE_MISMATCH, error.getFailure().message());
         }
         if (!extended.hasOrdinaryText()) {
             notations = extended;

@@ -1,6 +1,7 @@
 package dev.bobbin.spi.scan;
 
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BooleanVector;
@@ -76,7 +77,8 @@ public final class RowObjectSource<R> implements ColumnSource {
             try {
                 appenders.get(column).accept(batch.get(rows == null ? i : rows[i]), builder);
             } catch (BobbinException e) {
-                if (!e.getFailure().hasCode(ConnectorErrorCode.FILE_CORRUPT)) {
+                if (!e.getFailure().hasCode(ConnectorErrorCode.FILE_CORRUPT)
+                        && !e.getFailure().hasCode(StandardErrorCode.TYPE_MISMATCH)) {
                     throw e;
                 }
                 builder.appendNull();

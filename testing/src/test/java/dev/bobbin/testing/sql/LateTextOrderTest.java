@@ -99,6 +99,7 @@ class LateTextOrderTest {
             2024-10-27T02:30:00+02:00 | 2024-10-27T02:10:00+01:00 | different offsets
             2024-10-27T02:30:00Z | 2024-10-27T03:10:00+02:00 | different offsets
             2024-10-27T02:30:00Z | n/a | markers
+            2024-01-01T02:30:00+00:00 | 2024-07-01T02:30:00+01:00 | different offsets
             10:30 | 9:15 | dates
             '' | 2024-10-27T02:10:00+01:00 | offset
             """)
@@ -187,11 +188,20 @@ class LateTextOrderTest {
         assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t")).hasMessageContaining("ISO format");
     }
 
-    @Test
-    void failsTheOrderOfLateNumbersBelowAUnit() throws IOException {
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "kg|''|9~10|first row",
+                "5|NA|100~9|markers",
+                "1,5|''|100,5~9,5|decimal commas",
+                "USD5|''|USD12.50|units"
+            })
+    void failsTheOrderOfLateValuesAfterASingleOne(String firstValue, String filler, String lateValues, String cause)
+            throws IOException {
         Files.writeString(
                 Files.createDirectories(root.resolve("s/t")).resolve("a.csv"),
-                "id,value\n1,kg\n" + "1,\n".repeat(50_000) + "1,9\n1,10\n");
-        assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t")).hasMessageContaining("first row");
+                "id;value\n1;" + (firstValue + "~" + (filler + "~").repeat(50_000) + lateValues).replace("~", "\n1;"));
+        assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t")).hasMessageContaining(cause);
     }
 }

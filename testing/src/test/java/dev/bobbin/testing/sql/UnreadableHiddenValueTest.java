@@ -70,6 +70,9 @@ class UnreadableHiddenValueTest {
                 schema.resolve("contracts_json/a.jsonl"),
                 object.formatted("ann", "EU", 5, "2020-01-01").repeat(5000)
                         + object.formatted("bob", "US", 70, "pending"));
+        writeText(
+                schema.resolve("contracts_times/a.csv"),
+                header + "ann,EU,5,10:30\n".repeat(50_000) + "bob,US,70,9:15\nann,EU,5,11:45\n");
         writeText(schema.resolve("user_regions/a.csv"), "name,region\nann,EU\nbob,US\nviewer,EU\n");
         writeLegacyFile(schema.resolve("contracts_parquet/a.parquet"));
         DuckDb.writeParquet(
@@ -184,6 +187,15 @@ class UnreadableHiddenValueTest {
             assertThat(runQuery("bob", query.formatted(table))).as(query).isEqualTo("INVALID_CAST_ARGUMENT");
         }
         assertThat(runQuery("bob", "SELECT name FROM " + table)).isEqualTo("[[bob]]");
+    }
+
+    @Test
+    void valueThatWouldBeMisorderedFailsOnlyForItsUser() {
+        String sql = "SELECT max(signed) FROM files.hr.contracts_times";
+        assertThat(runQuery("ann", sql)).isEqualTo("[[11:45]]");
+        assertThat(runQuery("by_region", sql)).isEqualTo("[[11:45]]");
+        assertThat(runQuery("bob", sql)).isEqualTo("INVALID_CAST_ARGUMENT");
+        assertThat(runQuery("owner", sql)).isEqualTo("TYPE_MISMATCH");
     }
 
     @Test

@@ -1,0 +1,17 @@
+# Values beyond the bytes that inference reads were ordered as text
+
+- **Found by:** A developer, reviewing the [check of text order](unambiguous-notations-refused.md). An independent tester of the connectors then found two
+  small files with the same result: a year in London, which starts at `+00:00`, and a column with exactly one value in its first 50,000 rows.
+- **Symptom:** `max` of a CSV or JSON column gave 9 for 9 and 10 after 64 MB of `NA`, and `ORDER BY` interleaved the hours of two offsets. Conversely, a
+  large file with only `+03:00` could be neither ordered nor copied, because some zone leaves that offset in winter.
+- **Cause:** Planning alone decided whether a column may be ordered, from a part of the rows. It had to accept or refuse all the others unseen.
+- **Fix:** A `varchar` part without ordinary text in the inspected rows has an unverified order. `TextOrderChecker` finds those that a statement orders or
+  copies, and their splits carry the state of the inference. `OrderVerifier` continues it, and fails with `TYPE_MISMATCH` at a value that would have
+  changed the decision, unless the file has ordinary text in that column. The guess about daylight saving time is gone. The error of a row that an
+  access rule hides is deferred like that of any unreadable value.
+- **Failed attempts:** Failing every read at the late value refused ordinary files, and so did refusing the order of every such column in advance.
+- **Limits:** A split cannot count the values of the others, so one late number among markers fails, although a small file needs two. If the inspected
+  rows have no value at all, a local offset fails too, and each split compares its markers and its timestamps in UTC only with each other.
+- **Cost:** Only statements that order or copy such a column pay. COST A split that meets a number in a text column reads its file up to the first ordinary text.
+  The splits have a new component, within the format `plan` 6.
+- **Test:** `LateTextOrderTest`, and `UnreadableHiddenValueTest.valueThatWouldBeMisorderedFailsOnlyForItsUser`.
