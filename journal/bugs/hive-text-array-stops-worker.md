@@ -5,5 +5,8 @@
 - **Cause:** A row's bytes were bounded, but one byte can stand for a whole struct.
 - **Fix:** `NestedValueCounter` fails the query above one nested value for each 512 bytes of the heap, in both SerDes and in JSON Lines files.
 - **Failed attempts:** None.
+- **Regression:** An independent tester of the connectors found that a row of 350 kB, with 15,000 objects that each have 2 of 151 keys, was refused on a worker
+  of 1 GB. An absent field counted as a value, and a present one twice. A null field now counts as half a value, which is about its share of the heap
+  (estimated from the object sizes, not measured). `NestedValueCounterTest` shows it.
 - **Cost:** An array of several million elements needs a worker of several GB.
 - **Test:** `HiveCatalogTest.refusesARowWithMoreNestedValuesThanTheHeapAllows`.

@@ -355,7 +355,7 @@ class HiveCatalogTest {
         String type = IntStream.range(0, 1000)
                 .mapToObj(index -> "f" + index + ":int")
                 .collect(Collectors.joining(",", "items array<struct<", ">>"));
-        int elementCount = Math.toIntExact(NestedValueCounter.MAX_COUNT / 1000 + 1);
+        int elementCount = Math.toIntExact(NestedValueCounter.MAX_COUNT / 500 + 1);
         Files.writeString(
                 createTable(isJson ? JSON : TEXT, type),
                 isJson ? "{\"items\": [" + "{},".repeat(elementCount) + "{}]}" : "\2".repeat(elementCount));

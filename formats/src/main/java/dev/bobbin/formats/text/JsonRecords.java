@@ -312,7 +312,6 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
         }
 
         private Value toValue(TextColumn column, Type type, JsonValue value) {
-            counter.addValues(type instanceof RowType row ? 1 + row.fields().size() : 1);
             if (value instanceof JsonValue.Scalar scalar && scalar.token() == JsonToken.VALUE_NULL) {
                 return Value.NULL;
             }
@@ -335,6 +334,7 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
                                 .map(index -> toValue(column, field.type(), children.get(index)))
                                 .orElse(Value.NULL))
                         .toList();
+                counter.addFields(values);
                 if (unknownFields.isEmpty()) {
                     return new Value.RowValue(values);
                 }
@@ -375,7 +375,10 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
 
         private List<Value> toValues(TextColumn column, Type type, Iterable<JsonValue> values) {
             return Streams.stream(values)
-                    .map(value -> toValue(column, type, value))
+                    .map(value -> {
+                        counter.addValues(1);
+                        return toValue(column, type, value);
+                    })
                     .toList();
         }
     }

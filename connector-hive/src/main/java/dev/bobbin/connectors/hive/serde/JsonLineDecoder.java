@@ -89,7 +89,6 @@ final class JsonLineDecoder implements LineDecoder {
             List<String> positionalNames,
             Predicate<String> isScanned,
             @Nullable Map<Integer, IllegalArgumentException> errors) {
-        counter.addValues(fields.size());
         int depth = parser.streamReadContext().getNestingDepth();
         List<Value> values = new ArrayList<>(Collections.nCopies(fields.size(), Value.NULL));
         while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
@@ -117,6 +116,7 @@ final class JsonLineDecoder implements LineDecoder {
                 }
             }
         }
+        counter.addFields(values);
         return values;
     }
 

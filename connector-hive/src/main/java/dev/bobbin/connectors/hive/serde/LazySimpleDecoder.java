@@ -93,10 +93,11 @@ final class LazySimpleDecoder implements LineDecoder {
                         .toList());
             case MapType map -> decodeMap(map, text, level);
             case RowType row -> {
-                counter.addValues(row.fields().size());
-                yield new Value.RowValue(IntStream.range(0, row.fields().size())
+                List<Value> fields = IntStream.range(0, row.fields().size())
                         .mapToObj(decodeFields(row.getFieldTypes(), text, level))
-                        .toList());
+                        .toList();
+                counter.addFields(fields);
+                yield new Value.RowValue(fields);
             }
             case SimpleType.VARBINARY -> decodeBinary(text);
             case VarcharType _, CharType _ ->
