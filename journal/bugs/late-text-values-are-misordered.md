@@ -12,6 +12,8 @@
 - **Failed attempts:** Failing every read at the late value refused ordinary files, and so did refusing the order of every such column in advance.
 - **Limits:** A split cannot count the values of the others, so one late number among markers fails, although a small file needs two. If the inspected
   rows have no value at all, a local offset fails too, and each split compares its markers and its timestamps in UTC only with each other.
-- **Cost:** Only statements that order or copy such a column pay. COST A split that meets a number in a text column reads its file up to the first ordinary text.
+- **Cost:** Only statements that order or copy such a column pay. `max` of 2,000,000 timestamps in UTC took 0.59 to 0.67 s, and 0.45 to 0.52 s as `max(z || '')` without the
+  check (five alternating runs, one worker, all processes on 4 cores of a shared machine). It took 1.7 s before the check skipped values that differ only in digits.
+  A split that meets a number in a text column reads its file up to the first ordinary text.
   The splits have a new component, within the format `plan` 6.
 - **Test:** `LateTextOrderTest`, and `UnreadableHiddenValueTest.valueThatWouldBeMisorderedFailsOnlyForItsUser`.
