@@ -63,6 +63,7 @@ final class HeapExhaustionMonitor implements OutOfMemoryHandler.Heap {
                 previousHandler.uncaughtException(thread, e);
             }
         });
+        restarter.enableSigtermDetection();
         // The first calls link native methods and lambdas, which needs heap.
         var _ = isExhausted();
         var _ = state.get();

@@ -32,44 +32,62 @@ class ProcessRestartTest {
                 return;
             }
             ProcessRestarter restarter = new ProcessRestarter(2 << 20);
+            if (Boolean.parseBoolean(arguments[0])) {
+                restarter.enableSigtermDetection();
+            }
             Runtime.getRuntime().addShutdownHook(new Thread(restarter::disableRestart));
             Supplier<String> state = Suppliers.ofInstance("restarted");
             FileInputStream input = new FileInputStream(FileDescriptor.in);
             FileOutputStream output = new FileOutputStream(FileDescriptor.out);
             output.write(0);
             var _ = input.read();
-            try {
-                while (leakedChain.length < 2) {
-                    leakedChain = new Object[] {leakedChain};
-                }
-            } catch (OutOfMemoryError _) {
-                output.write(0);
+            // An error can leave garbage, and only every fourth full collection compacts the whole heap.
+            for (int failureCount = 0; failureCount < 8; ) {
+                failureCount = tryLeakArray() ? 0 : failureCount + 1;
             }
+            output.write(0);
             var _ = input.read();
             restarter.restartProcess(state);
+        }
+
+        private static boolean tryLeakArray() {
+            try {
+                leakedChain = new Object[] {leakedChain};
+                return true;
+            } catch (OutOfMemoryError _) {
+                return false;
+            }
         }
     }
 
     @Test
     void nextJvmHasTheStateAndTheProcessId() throws IOException {
-        Process process = startWithFullHeap();
+        Process process = startWithFullHeap(true);
 
         assertThat(readOutputAfterRestart(process)).isEqualTo("restarted " + process.pid());
     }
 
     /** The JVM needs heap to start the thread that handles a signal. */
     @Test
-    @ExpectedFailure(value = "one-statement-takes-the-majority", isIntermittent = true)
     void sigtermStopsAProcessWhoseHeapIsFull() throws IOException, InterruptedException {
-        Process process = startWithFullHeap();
+        assertSigtermPreventsRestart(startWithFullHeap(true));
+    }
 
+    /** A worker does not enable the detection, with which a repeated signal could skip its drain. */
+    @Test
+    @ExpectedFailure("sigterm-lost-in-full-heap")
+    void sigtermStopsAWorkerWhoseHeapIsFull() throws IOException, InterruptedException {
+        assertSigtermPreventsRestart(startWithFullHeap(false));
+    }
+
+    private static void assertSigtermPreventsRestart(Process process) throws IOException, InterruptedException {
         process.toHandle().destroy();
         var _ = process.waitFor(2, TimeUnit.SECONDS);
 
         assertThat(readOutputAfterRestart(process)).isEmpty();
     }
 
-    private static Process startWithFullHeap() throws IOException {
+    private static Process startWithFullHeap(boolean detectsSigterm) throws IOException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx24m",
@@ -79,7 +97,8 @@ class ProcessRestartTest {
                         "--enable-native-access=ALL-UNNAMED",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        FullHeapProgram.class.getName())
+                        FullHeapProgram.class.getName(),
+                        String.valueOf(detectsSigterm))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         assertThat(process.getInputStream().read()).isZero();

@@ -48,6 +48,16 @@ public final class ProcessRestarter {
     private static final long CLOSE_RANGE_CLOEXEC = 4;
     private static final int FIRST_NONSTANDARD_DESCRIPTOR = 3;
 
+    private static final int SIGTERM = 15;
+    private static final long SIG_DFL = 0;
+    private static final long SIG_IGN = 1;
+    private static final int SA_RESETHAND = 0x80000000;
+
+    /** The size of {@code struct sigaction} on x86-64 and AArch64. Its first field is the handler. */
+    private static final int SIGACTION_BYTES = 152;
+
+    private static final int SIGACTION_FLAGS_OFFSET = 136;
+
     private final Arena arena = Arena.ofAuto();
     private final MemorySegment stateVariable = arena.allocate(STATE_BUFFER_BYTES);
     private final MemorySegment javaPath = arena.allocateFrom(
@@ -58,10 +68,12 @@ public final class ProcessRestarter {
             Linker.Option.firstVariadicArg(1));
     private final MethodHandle execve =
             linkFunction("execve", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, ADDRESS));
+    private final MethodHandle signal = linkFunction("signal", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, JAVA_LONG));
     private final Runtime runtime = Runtime.getRuntime();
     private MemorySegment arguments = MemorySegment.NULL;
     private MemorySegment environment = MemorySegment.NULL;
     private volatile boolean enabled;
+    private volatile boolean detectsSigterm;
 
     @SuppressWarnings("UnusedVariable")
     private byte @Nullable [] reserve;
@@ -91,9 +103,34 @@ public final class ProcessRestarter {
         return System.getenv().getOrDefault(STATE_VARIABLE, "");
     }
 
-    /** Makes {@link #restartProcess} exit, so that a request to stop is not lost. */
+    /**
+     * Makes {@link #restartProcess} exit after a SIGTERM, which the JVM drops if it has no heap for the handler's thread. The kernel records
+     * the signal by resetting its handler, so a second one kills the process if it precedes {@link #disableRestart}.
+     */
+    public void enableSigtermDetection() {
+        MethodHandle sigaction = linkFunction("sigaction", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, ADDRESS));
+        MemorySegment action = arena.allocate(SIGACTION_BYTES, Long.BYTES);
+        try {
+            // There is no signal 0, so this call only links the call site.
+            var _ = replaceSignalHandler(0, SIG_DFL);
+            int _ = (int) sigaction.invokeExact(SIGTERM, MemorySegment.NULL, action);
+            long handler = action.get(JAVA_LONG, 0);
+            if (handler != SIG_DFL && handler != SIG_IGN) {
+                action.set(
+                        JAVA_INT, SIGACTION_FLAGS_OFFSET, action.get(JAVA_INT, SIGACTION_FLAGS_OFFSET) | SA_RESETHAND);
+                detectsSigterm = (int) sigaction.invokeExact(SIGTERM, action, MemorySegment.NULL) == 0;
+            }
+        } catch (Throwable e) {
+            LOG.warn("Cannot detect a SIGTERM that arrives in a full heap", e);
+        }
+    }
+
+    /** Called when the process begins to stop. Makes {@link #restartProcess} exit, so that the request to stop is not lost. */
     public void disableRestart() {
         enabled = false;
+        if (detectsSigterm) {
+            var _ = replaceSignalHandler(SIGTERM, SIG_IGN);
+        }
     }
 
     /**
@@ -105,7 +142,9 @@ public final class ProcessRestarter {
         reserve = null;
         try {
             writeState(state);
-            if (enabled) {
+            // From this call on, the kernel itself ends the process at a SIGTERM.
+            boolean receivedSigterm = detectsSigterm && replaceSignalHandler(SIGTERM, SIG_DFL) == SIG_DFL;
+            if (enabled && !receivedSigterm) {
                 printLine(RESTART_LINE);
                 // A private descriptor table keeps out the files that other threads open meanwhile.
                 var _ = executeProgram(
@@ -124,6 +163,15 @@ public final class ProcessRestarter {
             stateVariable.setString(0, STATE_PREFIX + state.get());
         } catch (OutOfMemoryError | RuntimeException | LinkageError _) {
             // The restart matters more than its state.
+        }
+    }
+
+    /** Returns the previous handler. */
+    private long replaceSignalHandler(int signalNumber, long handler) {
+        try {
+            return (long) signal.invokeExact(signalNumber, handler);
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot replace the handler of signal " + signalNumber, e);
         }
     }
 
