@@ -28,8 +28,16 @@
   an exhausted heap kept the running jobs out of the state, and the state's first creation linked lambdas in a full heap.
 - **Open:**
   - An unrelated job that spans the allocation and gets the error fails. The JVM does not tell which thread holds the memory, and repeating every such job would exhaust the next leader.
-    `OutOfMemoryHandlerTest.unrelatedJobThatSpansAnExhaustionIsLeftToTheNextLeader` is an expected failure.
-  - The JVM drops a SIGTERM that arrives in a full heap, and the node then restarts. No fix was tried; one needs a native signal handler. `ProcessRestartTest.sigtermStopsAProcessWhoseHeapIsFull` is an expected failure.
+    **Failed attempt:** A job was excused if another job's own thread had allocated half of the heap. That passed unit tests, and failed on real processes: planning hands its work to a second
+    thread and to the connectors' pools, and the JVM has no counter for a virtual thread. `HeapFailoverIT.unrelatedPlanningThatGetsTheErrorTooSucceedsOnTheNextLeader` and
+    `OutOfMemoryHandlerTest.unrelatedJobThatSpansAnExhaustionIsLeftToTheNextLeader` are expected failures.
+  - One statement costs more than one failover if its leader cannot log the failure: the error has also ended a thread of Ratis or Netty, or never reaches the job. In three runs of
+    `CoordinatorHeapIT`, a leak restarted 3, 2 and 2 coordinators, and a job that freed its memory restarted 1 in every case with three coordinators, and 1, 2 and 2 with two.
+    **Failed attempt:** A second reserve of 8 MB was released once the job had failed. A leak still restarted all three coordinators, whose logs show those threads ending. A new leader could instead wait for its predecessor's
+    list of jobs, but it cannot tell a restart from a dead machine, so every failover would delay the statements in planning. That was not built.
+    `CoordinatorHeapIT.commitThatNeverGetsTheErrorRestartsOnlyOneCoordinator` is an expected failure.
+- **A lost SIGTERM** has [its own file](sigterm-lost-in-full-heap.md).
 - **Test:** `CoordinatorHeapIT` runs unpaced allocations against real coordinators of 1 GB: in planning, on another thread, into a static list, and in a permitted commit. Without
-  the fix, the commit stopped two coordinators. It also kills a leader whose valid planning holds four fifths of the heap. `OutOfMemoryHandlerTest` has the rules, and
+  the fix, the commit stopped two coordinators. It also kills a leader whose valid planning holds four fifths of the heap. `HeapFailoverIT` requires exactly one restart where only the job gets the error.
+  `OutOfMemoryHandlerTest` has the rules, and
   `RaftLogTest.memberThatRestartsItsJvmNeedsOnlyAMajorityUnlessItsDiskIsOld` the watermark.

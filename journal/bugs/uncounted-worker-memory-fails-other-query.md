@@ -8,7 +8,7 @@
   heap. A heap that stays full for 2 s without an attempt, or for 30 s, makes the worker [restart its JVM](one-statement-takes-the-majority.md).
 - **Open:** That restart costs the worker's other queries one attempt. The JVM cannot stop a thread or free a reachable object, and a worker that stayed would finish nothing.
 - **Failed attempts:** The simulation's first test of this bug, `taskSurvivesEvictionsThatAnotherQueryCauses`, required success after five evictions. It cannot pass beside P5, which allows a
-  task five attempts. Its first replacement evicted a task only beside another attempt, and so missed memory that outlives its attempt. The worker now avoids those evictions.
+  task five attempts, and it is kept unchanged as an expected failure. It now fails earlier, since the third attempt waits over a minute for a worker of its own. Its first replacement evicted a task only beside another attempt, and so missed memory that outlives its attempt. The worker now avoids those evictions.
 - **Cost:** The task waits for the reserved worker's attempts, and that worker's other threads idle. At most a quarter of the workers are reserved. Attempts wait while the heap is full, and
   each admission reads the heap's usage, which was not timed.
 - **Test:** `WorkerHeapIT` fills the real heap of a cluster's only worker, by a leak and by a thread that never yields, and requires another query to succeed. Without the second fix, the leak failed a query and

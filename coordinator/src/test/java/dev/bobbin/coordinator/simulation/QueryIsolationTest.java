@@ -264,6 +264,19 @@ class QueryIsolationTest {
 
     /** The worker evicts the attempt that allocates fastest, which need not be the one that holds the uncounted memory. */
     @Test
+    @ExpectedFailure("uncounted-worker-memory-fails-other-query")
+    void taskSurvivesEvictionsThatAnotherQueryCauses() {
+        cluster.submit(QuerySpec.createChain(1, cluster.workers.size(), HOUR_MILLIS));
+        cluster.events.runFor(10_000);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 60_000));
+        evictAttempts(client, 5);
+
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+    }
+
+    @Test
     void taskSurvivesEvictionsThatShortQueriesCauseOnTheOnlyWorker() {
         cluster.workers.stream().skip(1).forEach(worker -> worker.crash(true));
         SimulatedWorker worker = cluster.workers.getFirst();

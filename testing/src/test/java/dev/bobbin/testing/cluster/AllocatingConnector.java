@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class AllocatingConnector implements Connector {
     private static final int COMMIT_ARRAY_BYTES = 1000;
     private static final int WORKER_ARRAY_BYTES = 8 << 20;
     private static final List<byte[]> LEAKED_ARRAYS = new ArrayList<>();
+    private static final CountDownLatch HEAP_FULL = new CountDownLatch(1);
 
     private record OneRowTable(TableHandle handle) implements Table {
         @Override
@@ -104,10 +106,12 @@ public final class AllocatingConnector implements Connector {
     private static @Nullable Object callMethod(String catalog, Object proxy, Method method, Object[] arguments)
             throws Throwable {
         return switch (method.getName()) {
-            case "listSchemas" -> List.of("job_thread", "other_thread", "leak", "large");
+            case "listSchemas" -> List.of("job_thread", "other_thread", "leak", "large", "slow");
             case "listTables" -> {
                 if (arguments[0].equals("large")) {
                     holdMostOfHeapOnce();
+                } else if (arguments[0].equals("slow")) {
+                    allocateInFullHeapOnce();
                 }
                 yield List.of("listed");
             }
@@ -140,10 +144,7 @@ public final class AllocatingConnector implements Connector {
     private static void holdMostOfHeapOnce() throws IOException, InterruptedException {
         Path markerFile = Path.of(System.getProperty(MARKER_FILE_PROPERTY));
         if (!Files.exists(markerFile)) {
-            for (long count = Runtime.getRuntime().maxMemory() / 5 * 4 / (1 << 20); count > 0; count--) {
-                // With its header, an array takes one region of G1, and is tenured at once.
-                LEAKED_ARRAYS.add(new byte[(1 << 20) - 64]);
-            }
+            leakRegions(Runtime.getRuntime().maxMemory() / 5 * 4);
             Thread.sleep(1000);
             Files.createFile(markerFile);
             Thread.sleep(Long.MAX_VALUE);
@@ -176,9 +177,44 @@ public final class AllocatingConnector implements Connector {
                 CompletableFuture.runAsync(allocation, Thread::startVirtualThread)
                         .join();
             case "leak" -> fillHeap(LEAKED_ARRAYS, arrayBytes);
+            case "last_array" -> failLastAllocation();
+            case "last_array_of_other_thread" ->
+                CompletableFuture.runAsync(AllocatingConnector::failLastAllocation, Thread::startVirtualThread)
+                        .join();
             // The error ends a thread of its own, and so never reaches the job.
             case "uncaught" -> Thread.startVirtualThread(allocation).join();
             default -> allocation.run();
+        }
+    }
+
+    /** Leaks up to 97% of the heap, and then requests a tenth. The allocations of the node's own threads still succeed. */
+    private static void failLastAllocation() {
+        Runtime runtime = Runtime.getRuntime();
+        try {
+            LEAKED_ARRAYS.add(new byte[(int) runtime.maxMemory()]);
+        } catch (OutOfMemoryError _) {
+            // The full collection has left only live objects.
+            long liveBytes = runtime.totalMemory() - runtime.freeMemory();
+            leakRegions(runtime.maxMemory() / 100 * 97 - liveBytes);
+        }
+        HEAP_FULL.countDown();
+        LEAKED_ARRAYS.add(new byte[(int) (runtime.maxMemory() / 10)]);
+    }
+
+    /** Stands for valid planning that waits for a catalog. Its first call creates the marker file, and allocates once the heap is full. */
+    private static void allocateInFullHeapOnce() throws IOException, InterruptedException {
+        Path markerFile = Path.of(System.getProperty(MARKER_FILE_PROPERTY));
+        if (!Files.exists(markerFile)) {
+            Files.createFile(markerFile);
+            HEAP_FULL.await();
+            LEAKED_ARRAYS.add(new byte[(int) (Runtime.getRuntime().maxMemory() / 10)]);
+        }
+    }
+
+    private static void leakRegions(long sizeBytes) {
+        for (long count = sizeBytes / (1 << 20); count > 0; count--) {
+            // With its header, an array takes one region of G1, and is tenured at once.
+            LEAKED_ARRAYS.add(new byte[(1 << 20) - 64]);
         }
     }
 

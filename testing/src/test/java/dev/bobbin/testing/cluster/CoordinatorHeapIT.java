@@ -10,6 +10,7 @@ import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.core.error.ErrorCode;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.testing.ClusterObserver;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.HeldQuery;
 import dev.bobbin.testing.ProcessCluster;
 import java.io.IOException;
@@ -82,6 +83,17 @@ class CoordinatorHeapIT {
     @ValueSource(strings = {"permitted", "uncaught"})
     void permittedCommitThatExhaustsTheHeapLeavesAllCoordinators(String schema) throws SQLException, IOException {
         assertCoordinatorsReturn("CREATE SCHEMA defect." + schema, CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN);
+    }
+
+    /** {@link HeapFailoverIT} has the cases in which the leader can log the failure. */
+    @Test
+    @ExpectedFailure("one-statement-takes-the-majority")
+    void commitThatNeverGetsTheErrorRestartsOnlyOneCoordinator() throws SQLException, IOException {
+        long restartCount = cluster.countHeapRestarts();
+
+        permittedCommitThatExhaustsTheHeapLeavesAllCoordinators("uncaught");
+
+        assertThat(cluster.countHeapRestarts() - restartCount).isOne();
     }
 
     @Test
