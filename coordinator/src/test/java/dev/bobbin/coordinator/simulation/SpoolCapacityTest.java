@@ -8,6 +8,7 @@ import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.spool.SpoolEndpoint;
+import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -265,6 +266,18 @@ class SpoolCapacityTest {
         assertThat(cluster.clients).allMatch(client -> client.failure == null);
     }
 
+    /** Each query needs half of the spool, for its last four tasks. */
+    @Test
+    @ExpectedFailure("late-output-fills-spool")
+    void queriesWhoseOutputNoProjectionForeseesFinishInTurn() {
+        queriesWhoseLastTasksHaveAllOfTheirOutputFinishInTurn(3, 296, 0);
+    }
+
+    @Test
+    void queryWhoseOutputNoProjectionForeseesFitsAlone() {
+        queriesWhoseLastTasksHaveAllOfTheirOutputFinishInTurn(1, 296, 0);
+    }
+
     /** Task output may take 95% of each node, and the query needs 93%. */
     @ParameterizedTest
     @CsvSource({"3, 3, 100", "4, 3, 100", "3, 2, 100", "6, 3, 100", "3, 3, 180", "4, 2, 250"})
@@ -360,6 +373,37 @@ class SpoolCapacityTest {
         } else {
             assertThat(first.failure).extracting(Failure::name).isEqualTo("SPOOL_CAPACITY_EXCEEDED");
         }
+    }
+
+    /** The queries need 470 and 400 MB. The second has less output left, and is preempted while the first waits for it. */
+    @Test
+    void queryDoesNotWaitForOneThatWasPreemptedInItsFavor() {
+        options.outputScale = _ -> 1000;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient first =
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 235, List.of(), 5000), StageSpec.of(1, 1, List.of(0), 10)));
+        SimulatedClient second =
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 200, List.of(), 5000), StageSpec.of(1, 1, List.of(0), 10)));
+        cluster.events.runUntil(
+                "the wait of the first query",
+                120_000,
+                () -> isWaitingFor(first, "spool space that other queries use"));
+        options.refusedWriteBytes.put(second.queryId, 25 * MEGABYTE);
+        cluster.spoolNodes.forEach(node -> node.usedBytes += node.capacityBytes);
+        cluster.events.runFor(42_000);
+        cluster.spoolNodes.forEach(node -> node.usedBytes -= node.capacityBytes);
+        cluster.events.runFor(10_000);
+        assertThat(second.status.waitReason()).startsWith("spool space, until queries");
+
+        cluster.events.runFor(600_000);
+
+        assertThat(cluster.clients).allMatch(SimulatedClient::isDone);
+        assertThat(cluster.clients).extracting(client -> client.failure).containsOnlyNulls();
+    }
+
+    private static boolean isWaitingFor(SimulatedClient client, String reasonPrefix) {
+        return client.status != null
+                && String.valueOf(client.status.waitReason()).startsWith(reasonPrefix);
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.Map;
 /**
  * Suspends a query before it takes the spool space that others need to finish, so that queries that fit in turn do not fill the spool
  * together. As in the banker's algorithm, the query with the least output left goes first, so one query always runs.
+ * A preempted query waits for the others, so none waits for it.
  */
 public final class GrowthLimiter {
     /** This fraction of the capacity is left for the attempts that a suspended query has running. */
@@ -36,6 +37,7 @@ public final class GrowthLimiter {
         // The space that becomes available when the preceding queries end.
         long expectedBytes = 0;
         for (Map.Entry<QueryRun, Long> entry : queries.getRunning().stream()
+                .filter(run -> !run.isWaitingFor(QueryRun.WaitCause.SPOOL_PREEMPTION))
                 .map(run -> Map.entry(
                         run,
                         projections
