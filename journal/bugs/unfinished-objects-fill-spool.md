@@ -7,7 +7,7 @@
   waits until those queries have ended. In the same run they finished after 37 and 46 s. A query is preempted once by each leader, so endless output still fails.
 - **What the brief decides:** If the space is taken by *saved* output, and each query needs more, one must lose saved work. A scheduler can prevent that only if it knows
   the sizes beforehand, or runs one query at a time. The brief says that a query fails with an explicit error if spool capacity is short, and that saved work is
-  kept. That case is therefore P5's, not a breach of P7: the query that fails has exceeded its own reservation most, and one within its reservation fails only if no
+  kept. That case [stays open](late-output-fills-spool.md). The query that fails has exceeded its own reservation most, and one within its reservation fails only if no
   large query has exceeded its own. P7 has its earlier wording.
 - **Failed attempts:** None. Discarding saved output and recomputing it was rejected: it costs as much as the user's repetition, and some tasks cannot be repeated.
 - **Cost:** The preempted attempts run twice. A query with endless output fills the spool twice, and delays other large ones for 30 s each time.

@@ -12,6 +12,7 @@ import dev.bobbin.coordinator.scheduler.leader.Coordinator;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.testing.ExpectedFailure;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -250,6 +251,37 @@ class FailoverTest {
                         .map(outcome -> outcome.failure().name()))
                 .contains("ABANDONED_QUERY");
         assertThat(polling.isDone()).isFalse();
+    }
+
+    /** The client sends its request in time, and needs 20 s to find the new leader. */
+    @Test
+    void requestThatAFailoverDelaysPastTheClientTimeoutKeepsTheQuery() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, SimulatedCluster.TIMEOUT_MILLIS));
+        cluster.events.runFor(2000);
+        client.stopped = true;
+        cluster.events.runFor(295_000);
+        cluster.log.getLeader().crash(true);
+        cluster.events.runFor(20_000);
+
+        var _ = cluster.getLeaderRequests().touch(client.queryId);
+        cluster.events.runFor(240_000);
+
+        assertThat(cluster.getDetails(client).status().failure()).isNull();
+    }
+
+    @Test
+    @ExpectedFailure("failover-restarts-client-timeout")
+    void failoverDoesNotExtendTheClientTimeout() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = submitIdleGatewayQuery(cluster);
+        cluster.log.getLeader().crash(true);
+
+        cluster.events.runFor(70_000);
+
+        assertThat(cluster.getDetails(client).status().failure())
+                .as("the failure 310 s after the last request")
+                .isNotNull();
     }
 
     @ParameterizedTest

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.io.Closer;
 import dev.bobbin.core.net.LoopbackPorts;
 import dev.bobbin.http.Json;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.process.ChildProcess;
 import java.io.EOFException;
 import java.io.IOException;
@@ -99,6 +100,17 @@ class GatewayPageMemoryIT {
         for (InputStream body : unreadBodies) {
             assertThat(Json.MAPPER.readTree(body).required("data")).isEqualTo(expectedRows.get());
         }
+    }
+
+    /** The second page has about 60 MB, which is over two fifths of the gateway's heap. */
+    @Test
+    @ExpectedFailure("other-errors-follow-pages")
+    void oversizedPageFailsNoQueryThatHasDeliveredRows() throws IOException {
+        RawClient client = startGateway();
+        JsonNode firstPage = client.pollForRows(client.post("pages 2 1 4000000"));
+
+        assertThat(client.finish(firstPage).path("error").path("errorName").asString(""))
+                .isEmpty();
     }
 
     /** The requests are incomplete, complete, or have many short headers. */

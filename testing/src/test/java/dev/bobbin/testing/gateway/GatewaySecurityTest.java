@@ -266,6 +266,18 @@ class GatewaySecurityTest {
     }
 
     @Test
+    void aReadContinuesWithValidCredentialsAfterStatus401() throws JOSEException {
+        JsonNode firstPage = alice.pollForRows(alice.post("pages 2"));
+        assertThat(createExpiredClient("alice", signingKey).getStatus("GET", getNextPath(firstPage)))
+                .isEqualTo(401);
+
+        JsonNode secondPage = alice.pollForRows(firstPage);
+
+        assertThat(secondPage.required("data")).isNotEqualTo(firstPage.required("data"));
+        assertThat(alice.finish(secondPage).has("error")).isFalse();
+    }
+
+    @Test
     void anExpiredTokenStartsNoStatement() throws JOSEException {
         RawClient expired = createExpiredClient("erin", signingKey);
         RawClient erin = admin.withUser("erin");

@@ -100,6 +100,21 @@ class LostClusterTest {
         assertThat(target.queries).hasSize(1);
     }
 
+    /** {@link #onlyAReadWithoutRowsMovesAfterTheTimeout} pins the present behavior. */
+    @Test
+    @ExpectedFailure("other-errors-follow-pages")
+    void onlyALostResultFailsAReadThatHasDeliveredRows() {
+        start(Map.of("gateway.failover-timeout", "1s"));
+        JsonNode delivering = client.poll(client.post("TABLE"));
+        source.releaseAll();
+        JsonNode withRows = client.pollForRows(delivering);
+
+        source.setLeader(ScriptedCluster.NO_LEADER);
+
+        assertThat(client.finish(withRows).path("error").path("errorName").asString(""))
+                .isIn("", "RESULT_LOST");
+    }
+
     @Test
     void aDetachedReadMovesTwiceWithoutItsClientOrItsGateway() {
         start(Map.of());

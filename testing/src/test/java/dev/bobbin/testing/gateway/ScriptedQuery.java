@@ -27,8 +27,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 
 /**
- * A query of a {@link ScriptedCluster}. Its SQL is a script: {@code pages N [ROWS]} returns N pages of (cluster ID, row
- * number), {@code wait} returns one page once it is released, {@code fail} is a syntax error, and {@code CALL ...},
+ * A query of a {@link ScriptedCluster}. Its SQL is a script: {@code pages N [ROWS...]} returns N pages of (cluster ID, row
+ * number), whose last row count repeats, {@code wait} returns one page once it is released, {@code fail} is a syntax error, and {@code CALL ...},
  * {@code START TRANSACTION}, {@code COMMIT} and {@code USE} are updates. {@code INSERT} and {@code EXPLAIN} are writes that wait like {@code wait}.
  * {@code TABLE} is a read that waits, and that a gateway may move.
  */
@@ -108,7 +108,7 @@ final class ScriptedQuery {
 
     byte[] encodePage(long pageIndex) {
         long rowCount = words.size() > 2 && words.getFirst().equals("pages")
-                ? Long.parseLong(words.get(2))
+                ? Long.parseLong(words.get((int) Math.min(2 + pageIndex, words.size() - 1)))
                 : DEFAULT_PAGE_ROW_COUNT;
         return LongStream.range(pageIndex * rowCount, (pageIndex + 1) * rowCount)
                 .mapToObj(number -> "[\"" + id.getClusterId() + "\"," + number + "]")
