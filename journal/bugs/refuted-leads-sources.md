@@ -6,7 +6,7 @@ Independent testers of these connectors left the suspicions below. A link leads 
 |---|---|
 | ORC bounds with a NUL; `_colN` after a dropped column | [Fixed](orc-bounds-with-nul-lose-rows.md); [fixed](orc-unnamed-columns-shift.md) |
 | ORC timestamps in the writer zones `EST` and Africa/Casablanca | [Fixed; no bug of the reader](orc-zone-est-shifts-early-times.md) |
-| Hive 3.1 wrote proleptic dates before 1582 into ORC files that name no calendar | Not run. Spark 2 and Hive 2 wrote Julian dates with the same footers, so no reader can tell. Bobbin follows the ORC library's default, as the manual says. |
+| Hive 3.1 wrote proleptic dates before 1582 into ORC files that name no calendar | [Fixed](orc-dates-of-hive-3-are-shifted.md) |
 | Concatenated `.lzo` files | [Fixed](concatenated-deflate-loses-rows.md). A tester then found the [ignored checksums](lzop-checksum-is-ignored.md). |
 | A Parquet struct with none of the table's fields is `ROW(NULL, NULL)`, and NULL in Trino | Repeated by a tester. Right: the file records that the struct is present, and `s IS NULL` must not depend on which fields the table declares. |
 | A partition's SerDe properties and the table's properties take precedence as in Trino, not as in Spark | No bug: the partition describes its own files. |

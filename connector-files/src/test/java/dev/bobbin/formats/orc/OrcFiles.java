@@ -1,12 +1,14 @@
 package dev.bobbin.formats.orc;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import dev.bobbin.core.vector.Value;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
@@ -24,6 +26,7 @@ import org.apache.hadoop.hive.ql.exec.vector.StructColumnVector;
 import org.apache.hadoop.hive.ql.exec.vector.TimestampColumnVector;
 import org.apache.hadoop.hive.ql.exec.vector.VectorizedRowBatch;
 import org.apache.orc.OrcFile;
+import org.apache.orc.OrcProto;
 import org.apache.orc.TypeDescription;
 import org.apache.orc.Writer;
 
@@ -54,6 +57,27 @@ final class OrcFiles {
                 }
             }
         }
+    }
+
+    /** Gives an uncompressed file the footer of an old library, which names no calendar, with the user metadata {@code key}. */
+    static void removeCalendar(Path file, int writerVersion, String key) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int footerEnd = bytes.length - 1 - bytes[bytes.length - 1];
+        OrcProto.PostScript postscript =
+                OrcProto.PostScript.parseFrom(Arrays.copyOfRange(bytes, footerEnd, bytes.length - 1));
+        int footerStart = footerEnd - (int) postscript.getFooterLength();
+        byte[] footer = OrcProto.Footer.parseFrom(Arrays.copyOfRange(bytes, footerStart, footerEnd)).toBuilder()
+                .clearCalendar()
+                .addMetadata(OrcProto.UserMetadataItem.newBuilder().setName(key))
+                .build()
+                .toByteArray();
+        byte[] tail = postscript.toBuilder()
+                .setFooterLength(footer.length)
+                .setWriterVersion(writerVersion)
+                .build()
+                .toByteArray();
+        Files.write(
+                file, Bytes.concat(Arrays.copyOf(bytes, footerStart), footer, tail, new byte[] {(byte) tail.length}));
     }
 
     private static void setFields(ColumnVector[] vectors, int row, List<Value> values) {

@@ -24,10 +24,12 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -37,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OrcReaderTest {
     private static final String SCHEMA =
@@ -264,6 +267,48 @@ class OrcReaderTest {
                 IntStream.range(0, rows.size())
                         .mapToObj(id -> List.<Value>of(Value.of(id == 15_000 ? 0 : id), Value.of(id == 15_000)))
                         .toList());
+    }
+
+    /** The writer of hive-exec 3.1.3 wrote the file, with proleptic values and without a calendar. */
+    @Test
+    void readsTheFirstDayOfYear1AsHive3WroteIt() throws IOException {
+        Catalog catalog = createCatalogWithResource("hive-3.1-year-1.orc");
+        long day = LocalDate.of(1, 1, 1).toEpochDay();
+        assertThat(readUnprunedRows(catalog, Scans.getTable(catalog, "s", "t"), 0, Value.of(day)))
+                .contains(List.of(Value.of(day), Value.of(TimeUnit.DAYS.toMicros(day))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"d", "t"})
+    void refusesOnlyTheEarlyValueOfAFileThatShowsNoCalendar(String column) throws IOException {
+        Catalog catalog = createCatalogWithResource("hive-3.1-year-1200.orc");
+        Table table = Scans.getTable(catalog, "s", "t");
+        assertThatThrownBy(() -> Scans.readRows(catalog, table, column))
+                .hasMessageContainingAll("before 1582-10-15", "calendar");
+        assertThat(Scans.readSelectedRows(catalog, table, row -> row == 1)).hasSize(1);
+    }
+
+    /** The days are Julian 0001-01-01 and 1200-03-01. Hive 2.3 has the writer version 5, and Spark 2.4 has 6. */
+    @ParameterizedTest
+    @CsvSource({
+        "date, -719164, 6, other, 0001-01-01",
+        "timestamp, -719164, 7, other, 0001-01-01",
+        "date, -281170, 5, other, 1200-03-01",
+        "date, -281170, 6, org.apache.spark.version, 1200-03-01"
+    })
+    void convertsTheValuesOfAJulianWriterThatNamesNoCalendar(
+            String type, long day, int writerVersion, String key, LocalDate expected) throws IOException {
+        long unitsPerDay = type.equals("date") ? 1 : TimeUnit.DAYS.toMicros(1);
+        Path file = root.resolve("s/t/a.orc");
+        OrcFiles.writeFile(
+                file,
+                "struct<d:%s>".formatted(type),
+                Map.of("orc.compress", "NONE"),
+                List.of(List.of(Value.of(day * unitsPerDay))));
+        OrcFiles.removeCalendar(file, writerVersion, key);
+        Catalog catalog = Scans.createFilesCatalog(root);
+        assertThat(Scans.readRows(catalog, Scans.getTable(catalog, "s", "t")))
+                .containsExactly(List.of(Value.of(expected.toEpochDay() * unitsPerDay)));
     }
 
     private Catalog createCatalogWithResource(String name) throws IOException {

@@ -22,9 +22,6 @@ final class OrcStatistics {
     /** The writer version that corrected the merging of maximums and the order of strings. */
     private static final int HIVE_8732 = 1;
 
-    /** The only writer version with wrong bounds for decimals of up to 18 digits. */
-    private static final int ORC_135 = 6;
-
     /** Bounds of timestamps are in milliseconds, and writers differ in whether they add their zone's offset. */
     private static final long TIMESTAMP_MARGIN_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -133,8 +130,9 @@ final class OrcStatistics {
                                 strings.getMaximumBytes().toByteArray())
                         : Bounds.UNKNOWN;
             }
+            // One writer version has wrong bounds for decimals of up to 18 digits.
             case DECIMAL ->
-                properties.javaWriterVersion() == ORC_135 || type.getPrecision() == 0
+                properties.javaWriterVersion() == OrcFileProperties.ORC_135 || type.getPrecision() == 0
                         ? Bounds.UNKNOWN
                         : new Bounds(
                                 encodeDecimal(

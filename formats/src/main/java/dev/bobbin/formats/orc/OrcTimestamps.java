@@ -16,6 +16,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.TimeZone;
+import java.util.concurrent.TimeUnit;
 import org.apache.orc.OrcProto;
 
 /**
@@ -103,6 +104,9 @@ final class OrcTimestamps implements OrcValues {
 
     /** Converts some results of {@link #readValues} to the table's type. */
     FlatVector convertValues(FlatVector values) {
+        if (calendar == WriterCalendar.UNKNOWN) {
+            requireGregorianValues(values);
+        }
         if (keepsNanoseconds || !(values instanceof Int128Vector wide)) {
             return converter.convert(values);
         }
@@ -117,9 +121,19 @@ final class OrcTimestamps implements OrcValues {
         return converter.convert(new LongVector(micros.length, micros, null));
     }
 
+    private static void requireGregorianValues(FlatVector values) {
+        for (int i = 0; i < values.size(); i++) {
+            long micros = values instanceof Int128Vector wide ? wide.getHigh(i) : ((LongVector) values).values()[i];
+            if (micros < TimeUnit.DAYS.toMicros(WriterCalendar.FIRST_GREGORIAN_DAY)) {
+                throw new ParquetErrors.UnsupportedFeatureException(
+                        "a timestamp before 1582-10-15 that may be in the Julian calendar");
+            }
+        }
+    }
+
     private long toLocalSecond(long epochSecond) {
         long local = isUtc ? epochSecond : epochSecond + zone.getOffset(Math.multiplyExact(epochSecond, 1000)) / 1000;
-        if (local >= WriterCalendar.FIRST_GREGORIAN_DAY * SECONDS_PER_DAY || calendar == WriterCalendar.GREGORIAN) {
+        if (local >= WriterCalendar.FIRST_GREGORIAN_DAY * SECONDS_PER_DAY || calendar != WriterCalendar.JULIAN) {
             return local;
         }
         return WriterCalendar.rebaseJulianDay(Math.floorDiv(local, SECONDS_PER_DAY)) * SECONDS_PER_DAY
