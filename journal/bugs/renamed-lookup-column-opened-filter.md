@@ -11,12 +11,15 @@
   that column, and its text and tables are then those of a valid correlated view. So a new view records its unqualified outer names, and is stale if it
   gains one (`renamedColumnOfASubqueryDoesNotOpenAView`). The first version recorded a set of unqualified names, and a tester of that fix
   opened views with a second use of a name and with a repeated alias. Each use now counts, as does a qualifier that a nearer table has.
+  Another tester opened views with a name that moved from a middle query to the outermost one, and with a new column that captured an outer name. So each
+  use has its level, and the lists must be equal (`nameThatMovesToAnotherQueryLevelMakesAViewStale`).
 - **Views without a record:** A view of an earlier release or another engine has none. Where it hides rows, it is now denied if one of its Iceberg tables
   has lost a column with one of its outer names, or if such a name is not combined with a column of its sub-query (`OuterNames`). Users who may read
   its tables still read it. Such a read loads the metadata of the view's Iceberg tables once more; not timed.
 - **Failed attempt:** Denying every such view with an outer name closes the leak. But it denied 5 of the 22 TPC-H queries and 2 of the 103 TPC-DS texts,
   stored as views of denied tables, and 10 of the 11 ordinary correlations of the test. The present check denies none of them.
 - **Still open:** A sub-query that compared two of its own columns, such as `home = region`, becomes a valid correlation when it loses one. Only a
-  schema history shows that, which a table of another format, a view or a recreated table lacks.
-  `EarlierViewTest.comparedColumnThatIsLostWithoutAHistoryDoesNotOpenTheView` is expected to fail.
+  schema history shows that, which a table of another format, a view or a recreated table lacks. A column that a sub-query's table gains leaves no outer name at all, so the
+  text equals that of any uncorrelated view.
+  `EarlierViewTest.comparedColumnThatIsLostWithoutAHistoryDoesNotOpenTheView` and `addedColumnDoesNotOpenTheView` are expected to fail.
 - **Test:** `RuleMeaningTest.conditionWithADeniedRenamedOrFilteredInputIsRefused` and `EarlierViewTest`.

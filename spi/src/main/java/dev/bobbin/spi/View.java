@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns a catalog may store wider types, such as varchar for varchar(3); the planner casts to them
  * @param catalog the default for the names in {@code sql}, like {@code schema}
  * @param owner the user whose access rights {@code sql} runs with, or null for SECURITY INVOKER
- * @param outerNames each use of a name that a sub-query's tables lacked at the view's creation, and an enclosing query had; null if unknown
+ * @param outerNames each use of a name that a sub-query's tables lacked at the view's creation, and an enclosing query had, with its level; null if unknown
  */
 public record View(
         String sql,

@@ -117,6 +117,16 @@ class EarlierViewTest {
     }
 
     @Test
+    @ExpectedFailure("renamed-lookup-column-opened-filter")
+    void addedColumnDoesNotOpenTheView() {
+        executeAll("CREATE TABLE opt_outs (code) AS VALUES 'EU'");
+        createView("contracts", "NOT EXISTS (SELECT 1 FROM opt_outs WHERE code = region)");
+        executeAll("ALTER TABLE opt_outs ADD COLUMN region varchar");
+
+        assertThatThrownBy(() -> readRows("TABLE earlier", ANN)).hasMessageContaining("Access Denied");
+    }
+
+    @Test
     void renamedColumnDoesNotOpenWhatReadsTheView() {
         executeAll("CREATE TABLE invoices AS TABLE contracts", "CREATE TABLE regions AS TABLE contracts");
         createView("regions", CONSTANT_TEST);

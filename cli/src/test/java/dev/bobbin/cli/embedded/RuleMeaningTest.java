@@ -289,6 +289,9 @@ class RuleMeaningTest {
                 "SELECT x FROM (SELECT *, rank() OVER (ORDER BY p) n FROM (SELECT code x, 0 p FROM blocked UNION ALL SELECT region, 1 FROM contracts)) WHERE n = 1",
                 "SELECT signed FROM contracts JOIN (SELECT area FROM areas WHERE area NOT IN (SELECT code FROM blocked)) ON area = region",
                 "SELECT signed FROM contracts JOIN (SELECT coalesce(code, area) x FROM areas LEFT JOIN blocked ON code = area) ON x = region",
+                "SELECT signed FROM contracts, (SELECT max_by(code, length(code)) status FROM blocked), (SELECT 'ok' required) WHERE status = required",
+                "SELECT signed FROM contracts, (SELECT max(code) status FROM blocked), UNNEST(ARRAY['ok']) u(required) WHERE status = required",
+                "SELECT signed FROM (SELECT *, 'ok' required FROM contracts), (SELECT max_by(code, length(code)) status FROM blocked) WHERE status = required",
                 "SELECT signed FROM contracts JOIN (SELECT max(code) latest FROM blocked) ON region = latest",
                 "SELECT signed FROM (SELECT max(code) region FROM blocked) JOIN (TABLE contracts) USING (region)",
                 "SELECT signed FROM contracts JOIN (SELECT code FROM blocked ORDER BY code DESC LIMIT 1) ON region = code",
@@ -317,11 +320,22 @@ class RuleMeaningTest {
                 JOIN contracts ON region = code WHERE n = 1""");
         String rule = "{\"table\": \"moves\", \"access\": \"read\", \"filter\": \"code = 'EU'\"}";
 
-        assertThat(view)
-                .satisfiesAnyOf(
-                        sql -> assertThatThrownBy(() -> planStatement(rule, sql, ANN))
-                                .hasMessageContaining("excludes rows"),
-                        sql -> assertThat(readRows(rule, sql, ANN)).isSubsetOf(readRows(NO_RULE, sql, ANN)));
+        assertFilterShowsNoMore(rule, view);
+    }
+
+    @ParameterizedTest
+    @ExpectedFailure("arithmetic-on-filtered-table-lifts-mask")
+    @ValueSource(
+            strings = {
+                "SELECT substr(region, 1, coalesce(shown_length, 9)) x FROM contracts LEFT JOIN opt_outs ON code = region",
+                "SELECT max_by(region, priority) x FROM (SELECT region, 0 priority FROM contracts UNION ALL SELECT '*', 1 FROM opt_outs) HAVING count(*) > 0",
+                "SELECT region FROM contracts WHERE (SELECT sum(vote) FROM (SELECT -1 vote FROM opt_outs UNION ALL SELECT 1)) > 0"
+            })
+    void valueThatIsComputedFromAFilteredTableShowsNoMoreOfADeniedTable(String query) {
+        runner.execute("CREATE TABLE IF NOT EXISTS opt_outs (code, shown_length) AS VALUES ('EU', 1)", OWNER);
+
+        assertFilterShowsNoMore(
+                "{\"table\": \"opt_outs\", \"access\": \"read\", \"filter\": \"false\"}", createViewOf(query));
     }
 
     @ParameterizedTest
@@ -464,6 +478,23 @@ class RuleMeaningTest {
                         .hasMessageContaining("is stale"));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE editors RENAME COLUMN region TO home",
+                "ALTER TABLE approvals ADD COLUMN region varchar"
+            })
+    void nameThatMovesToAnotherQueryLevelMakesAViewStale(String change) {
+        runner.execute("CREATE OR REPLACE TABLE editors (name, region) AS VALUES ('ann', 'US')", OWNER);
+        runner.execute("CREATE OR REPLACE TABLE approvals (code) AS VALUES 'EU'", OWNER);
+        String view =
+                createView("EXISTS (SELECT 1 FROM editors WHERE EXISTS (SELECT 1 FROM approvals WHERE code = region))");
+        assertThat(readRows(NO_RULE, view, ANN)).isEmpty();
+        runner.execute(change, OWNER);
+
+        assertThatThrownBy(() -> planStatement(NO_RULE, view, ANN)).hasMessageContaining("is stale");
+    }
+
     @Test
     void deniedNameDoesNotResolveToAnOuterQuery() {
         String sql = "SELECT * FROM invoices WHERE region IN (SELECT region FROM (SELECT * FROM members))";
@@ -584,6 +615,15 @@ class RuleMeaningTest {
             IF((SELECT count(*) FROM blocked) = 0, region) | false
             IF(EXISTS (SELECT 1 FROM blocked), substr(region, 2), trim(region)) | false
             coalesce((SELECT max(code) FROM blocked), region) | false
+            substr(region, 1, coalesce((SELECT length(b.code) FROM blocked b WHERE b.code = invoices.region), 9)) | false
+            substr(region, 1, 2 * (1 - (SELECT count(*) FROM blocked b WHERE b.code = invoices.region))) | false
+            (SELECT substr(invoices.region, 1 + count(*)) FROM blocked) | false
+            array_join(array_except(ARRAY[region], (SELECT array_agg(code) FROM blocked)), '') | false
+            array_join(array_intersect(ARRAY[region], (SELECT array_agg(code) FROM blocked)), '') | true
+            substr(region, 1, (SELECT length(code) FROM blocked)) | true
+            substr(region, 1, (SELECT count(*) FROM areas)) | true
+            "(SELECT coalesce(max(code), '*') FROM blocked) || substr(region, 2)" | true
+            upper(IF(region <= (SELECT max(code) FROM blocked), region, '***')) | true
             IF(EXISTS (SELECT 1 FROM blocked), region, '***') | true
             IF(EXISTS (SELECT 1 FROM blocked), region, substr(region, 2)) | true
             IF(EXISTS (SELECT 1 FROM areas), NULL, region) | true
@@ -677,6 +717,14 @@ class RuleMeaningTest {
                     .containsExactlyInAnyOrderElementsOf(expected);
             assertThat(readRows(NO_RULE, view, session)).containsExactlyInAnyOrderElementsOf(expected);
         }
+    }
+
+    private static void assertFilterShowsNoMore(String rule, String view) {
+        assertThat(view)
+                .satisfiesAnyOf(
+                        sql -> assertThatThrownBy(() -> planStatement(rule, sql, ANN))
+                                .hasMessageContaining("excludes rows"),
+                        sql -> assertThat(readRows(NO_RULE, sql, ANN)).containsAll(readRows(rule, sql, ANN)));
     }
 
     private static void assertConditionIsApplied(String condition, Session session) {

@@ -93,10 +93,11 @@ public final class NameAnalyzer {
         if (field == null) {
             return null;
         }
-        if (scope.names().isOuterField(field) && (parts.size() == 1 || skipsNearerRelation(parts, field, scope))) {
+        int level = scope.names().countSkippedRelations(field);
+        if (level > 0 && (parts.size() == 1 || skipsNearerRelation(parts, field, scope))) {
             DefinitionInputs inputs = scope.context().getNames().inputs();
             checkOuterColumn(parts.getLast(), node, inputs);
-            inputs.getOuterNames().addUse(parts.getLast(), node, field.symbol(), scope.names());
+            inputs.getOuterNames().addUse(parts.getLast(), level, node, field.symbol(), scope.names());
         }
         return field.symbol();
     }

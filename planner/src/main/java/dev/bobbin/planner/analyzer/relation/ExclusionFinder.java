@@ -35,6 +35,10 @@ final class ExclusionFinder {
     private static final String DEVIATION = "excludes rows by a table that has a row filter or a mask for the user";
     private static final Set<String> RANKING_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
 
+    /** These calls have their own check, or show no more of one argument if another one loses rows. */
+    private static final Set<String> SAFE_MASK_CALLS =
+            Set.of(Operators.CASE, Operators.COALESCE, Operators.ROW, "concat", "array_intersect");
+
     /** How a value differs from the one that a user without rules gets. Each but the first can also become null. */
     private enum Effect {
         NONE,
@@ -94,6 +98,7 @@ final class ExclusionFinder {
     private final IdentityHashMap<AnalyzedNode, Boolean> visitedNodes = new IdentityHashMap<>();
 
     private boolean hasExclusion;
+    private boolean checksMask;
 
     /** @param rule is true for a view */
     private ExclusionFinder(AnalyzedNode rows, Expression rule, DefinitionInputs inputs, Subqueries subqueries) {
@@ -119,6 +124,7 @@ final class ExclusionFinder {
         if (isFilter) {
             finder.checkCondition(rule);
         } else {
+            finder.checksMask = true;
             var _ = finder.findEffect(rule);
         }
         finder.reportExclusion();
@@ -371,6 +377,7 @@ final class ExclusionFinder {
                     .dropWhile(argument -> findEffect(argument) == Effect.NONE)
                     .toList());
         }
+        hasExclusion |= checksMask && altersHiddenValue(call);
         Effect first = operands.getFirst();
         Effect last = operands.getLast();
         boolean isNarrowed = switch (call.name()) {
@@ -429,9 +436,20 @@ final class ExclusionFinder {
         return effect.isChosen()
                 && other.type() != SimpleType.BOOLEAN
                 && findEffect(other).isMember()
-                && !lineage.readsOnlyLiteralRows(other)
+                && lineage.readsTableColumn(other)
                 && !(effect.isExtreme() && lineage.readsHiddenColumn(other))
                 && !subqueries.getReferencedSymbols(other).isEmpty();
+    }
+
+    /** Returns whether a lookup that changes, instead of becoming null, decides how much of a hidden value {@code call} keeps, as a length or a factor does. */
+    private boolean altersHiddenValue(Call call) {
+        return call.type() != SimpleType.BOOLEAN
+                && !SAFE_MASK_CALLS.contains(call.name())
+                && lineage.readsHiddenColumn(call)
+                && call.arguments().stream()
+                        .anyMatch(argument -> findEffect(argument) != Effect.NONE
+                                && findEffect(argument) != Effect.LOST
+                                && !lineage.readsHiddenColumn(argument));
     }
 
     private static boolean isNarrowedOrder(Effect lower, Effect upper) {

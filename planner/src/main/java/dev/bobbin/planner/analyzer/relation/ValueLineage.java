@@ -47,7 +47,6 @@ final class ValueLineage {
     private final BitSet restrictedColumns = new BitSet();
     private final BitSet hiddenColumns = new BitSet();
     private final BitSet scannedColumns = new BitSet();
-    private final BitSet literalColumns = new BitSet();
     private final BitSet matchIndicators = new BitSet();
     private final List<Expression> conditions = new ArrayList<>();
 
@@ -92,12 +91,10 @@ final class ValueLineage {
         return findDependencies(values).intersects(scannedColumns);
     }
 
-    /** Returns whether {@code value} is computed from VALUES, and from no table. */
-    boolean readsOnlyLiteralRows(Expression value) {
+    /** Returns whether {@code value} is computed from a column of a table, and not only from constants. */
+    boolean readsTableColumn(Expression value) {
         BitSet symbols = findDependencies(List.of(value));
-        return symbols.intersects(literalColumns)
-                && !symbols.intersects(scannedColumns)
-                && !symbols.intersects(restrictedColumns);
+        return symbols.intersects(scannedColumns) || symbols.intersects(restrictedColumns);
     }
 
     boolean isReadByCondition(ColumnReference symbol) {
@@ -153,7 +150,6 @@ final class ValueLineage {
         }
         switch (node) {
             case AnalyzedNode.Scan scan -> scan.outputs().forEach(column -> scannedColumns.set(column.index()));
-            case AnalyzedNode.Values values -> values.outputs().forEach(column -> literalColumns.set(column.index()));
             case AnalyzedNode.Project project -> defineSymbols(project.outputs(), project.expressions(), true);
             case AnalyzedNode.Reference reference -> {
                 List<ColumnReference> outputs = reference.outputs();

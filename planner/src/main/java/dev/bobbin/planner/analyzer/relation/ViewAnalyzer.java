@@ -5,8 +5,6 @@ import static dev.bobbin.planner.syntax.SemanticErrorCode.VIEW_IS_RECURSIVE;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.VIEW_IS_STALE;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multisets;
 import com.google.common.collect.Streams;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorType;
@@ -56,7 +54,7 @@ public final class ViewAnalyzer {
         NameContext names = context.getNames();
         NameContext inner = names.enterView(name, names.session(), null);
         Relation relation = context.analyzeWithNames(inner, () -> QueryAnalyzer.analyzeQuery(query, context));
-        return new Definition(relation, inner.inputs().getOuterNames().listNames());
+        return new Definition(relation, inner.inputs().getOuterNames().formatUses());
     }
 
     /** Returns the {@link #findResultType type} of each column by name, or none if they are the stored ones or the user cannot run the view. */
@@ -104,13 +102,11 @@ public final class ViewAnalyzer {
         }
         List<String> outerNames = view.outerNames();
         if (outerNames != null
-                && !Multisets.containsOccurrences(
-                        HashMultiset.create(outerNames),
-                        HashMultiset.create(inner.inputs().getOuterNames().listNames()))) {
+                && !outerNames.equals(inner.inputs().getOuterNames().formatUses())) {
             throw createError(
                     VIEW_IS_STALE,
                     node,
-                    "View '%s' is stale: a table of one of its sub-queries has lost a column, whose name would now mean a column of an enclosing query",
+                    "View '%s' is stale: a table of one of its sub-queries has lost or gained a column, so that a name would now mean a column of another query level",
                     name);
         }
         // A release can add columns to a built-in table, which a * of an earlier view does not cover.

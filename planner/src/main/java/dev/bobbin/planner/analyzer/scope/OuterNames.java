@@ -16,7 +16,9 @@ import java.util.List;
  * combines it with a column of that sub-query, at the latest in the nearest condition, as in {@code l_orderkey = o_orderkey}.
  */
 public final class OuterNames {
-    private final IdentityHashMap<Node, String> namesByNode = new IdentityHashMap<>();
+    private record Use(String name, int level) {}
+
+    private final IdentityHashMap<Node, Use> usesByNode = new IdentityHashMap<>();
     private final BitSet symbols = new BitSet();
 
     /** Has the scope of each use that is not a correlation so far. */
@@ -24,20 +26,28 @@ public final class OuterNames {
 
     private boolean hasUncorrelatedCondition;
 
-    public void addUse(String name, Node node, ColumnReference symbol, Scope scope) {
-        if (namesByNode.put(node, name) == null) {
+    /** @param level the number of FROM clauses that lack the name */
+    public void addUse(String name, int level, Node node, ColumnReference symbol, Scope scope) {
+        if (usesByNode.put(node, new Use(name, level)) == null) {
             pendingScopes.add(scope);
         }
         symbols.set(symbol.index());
     }
 
     public int getUseCount() {
-        return namesByNode.size();
+        return usesByNode.size();
     }
 
-    /** Returns each name once for each of its uses. */
+    /** Returns the sorted uses as a view stores them, such as {@code region@1}. */
+    public List<String> formatUses() {
+        return usesByNode.values().stream()
+                .map(use -> use.name() + "@" + use.level())
+                .sorted()
+                .toList();
+    }
+
     public List<String> listNames() {
-        return namesByNode.values().stream().sorted().toList();
+        return usesByNode.values().stream().map(Use::name).toList();
     }
 
     /** Returns whether {@code expression} reads a column that one of the names means. */

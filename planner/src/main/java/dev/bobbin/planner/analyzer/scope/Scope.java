@@ -137,16 +137,17 @@ public final class Scope {
         return null;
     }
 
-    /** Returns whether {@code field}, which a lookup has returned, is not from the nearest FROM clause, but from one of an enclosing query. */
-    public boolean isOuterField(Field field) {
+    /** Returns the number of nearer FROM clauses than that of {@code field}, which a lookup has returned. */
+    public int countSkippedRelations(Field field) {
+        int count = 0;
         for (Scope scope = this;
                 scope != null && !scope.fieldsByName.containsEntry(field.getLowerCaseName(), field);
                 scope = scope.parent) {
             if (scope.relation != null && !scope.fields.isEmpty()) {
-                return true;
+                count++;
             }
         }
-        return false;
+        return count;
     }
 
     /** Returns the nearest FROM clause that has a column of a relation with the name {@code prefix}. */
