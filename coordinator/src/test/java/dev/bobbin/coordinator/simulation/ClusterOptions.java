@@ -39,6 +39,9 @@ final class ClusterOptions {
     /** Multiplies the output size of each task by its index, without the planner's knowledge. */
     IntToLongFunction outputScale = _ -> 1;
 
+    /** For how long an attempt whose write was refused runs on after it gets new spool nodes. */
+    long resumedWriteMillis;
+
     /** If not null, attempts contend for the cores and links of {@link SimulatedMachines}, and this replaces their stage's task time. */
     Function<TaskId, SimulatedMachines.Demand> taskDemands;
 

@@ -303,7 +303,7 @@ final class SimulatedWorker extends SimulatedProcess {
                 Attempt attempt = attempts.get(assign.attemptId());
                 if (attempt != null && attempt.writeRefused) {
                     attempt.spoolNodes = assign.spoolNodes();
-                    finishAttempt(attempt);
+                    resumeWrite(attempt);
                 }
             }
             case CancelAttempts cancel -> dropAttempts(cancel.attemptIds()::contains);
@@ -441,6 +441,19 @@ final class SimulatedWorker extends SimulatedProcess {
     }
 
     /** A refused write waits for other nodes, except when both replicas lose their prefix, which is drawn at random. */
+    private void resumeWrite(Attempt attempt) {
+        if (cluster.options.resumedWriteMillis == 0) {
+            finishAttempt(attempt);
+            return;
+        }
+        attempt.writeRefused = false;
+        schedule(cluster.options.resumedWriteMillis, () -> {
+            if (attempts.containsValue(attempt)) {
+                finishAttempt(attempt);
+            }
+        });
+    }
+
     private void finishAttempt(Attempt attempt) {
         AttemptId attemptId = attempt.command.attemptId();
         AttemptResult result = runAttempt(attempt, getStage(attemptId.taskId()));

@@ -401,6 +401,36 @@ class SpoolCapacityTest {
         assertThat(cluster.clients).extracting(client -> client.failure).containsOnlyNulls();
     }
 
+    /** Each attempt of the slow task has written half of the spool when it is refused. */
+    @Test
+    void duplicateThatFillsTheSpoolIsCanceledAndNotRepeated() {
+        options.resumedWriteMillis = 10_000;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.workers.getFirst().slowdown = 10;
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 4, 1000));
+        cluster.events.runUntil(
+                "the duplicate",
+                10_000,
+                () -> cluster.startedAttempts.size() == 5 && countStartedAttempts(cluster) == 2);
+        options.refusedWriteBytes.put(client.queryId, 150 * MEGABYTE);
+        cluster.spoolNodes.forEach(node -> node.usedBytes += node.capacityBytes);
+
+        cluster.events.runFor(20_000);
+
+        assertThat(client.failure).isNull();
+        assertThat(countStartedAttempts(cluster)).isOne();
+        cluster.spoolNodes.forEach(node -> node.usedBytes -= node.capacityBytes);
+        cluster.runUntilDone(client);
+        assertThat(client.failure).isNull();
+        assertThat(cluster.startedAttempts).hasSize(5);
+    }
+
+    private static int countStartedAttempts(SimulatedCluster cluster) {
+        return cluster.workers.stream()
+                .mapToInt(worker -> worker.getStartedAttemptIds().size())
+                .sum();
+    }
+
     private static boolean isWaitingFor(SimulatedClient client, String reasonPrefix) {
         return client.status != null
                 && String.valueOf(client.status.waitReason()).startsWith(reasonPrefix);

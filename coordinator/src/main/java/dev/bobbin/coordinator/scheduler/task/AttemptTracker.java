@@ -36,6 +36,7 @@ import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.SpoolErrorCode;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -103,6 +104,9 @@ final class AttemptTracker {
     void onWriteRefused(AttemptRun attempt, long writtenBytes) {
         boolean hasWrittenMore = writtenBytes > attempt.getWrittenBytes();
         attempt.setWrittenBytes(writtenBytes);
+        if (cancelRefusedDuplicates(attempt.getTask()).contains(attempt)) {
+            return;
+        }
         if (attempt.getStage().getQuery().isWaitingFor(QueryRun.WaitCause.SPOOL_PREEMPTION)) {
             cancelAttempt(attempt);
         } else if (!attempt.isAwaitingSpace()) {
@@ -117,6 +121,18 @@ final class AttemptTracker {
                             attempt.getId(),
                             spool.selectWriteNodes(attempt.getWorker().getInfo().host())));
         }
+    }
+
+    /** Of the attempts whose writes were refused, keeps the one that has written most, and returns the canceled ones. */
+    private List<AttemptRun> cancelRefusedDuplicates(TaskRun task) {
+        List<AttemptRun> duplicates = task.getAttempts().stream()
+                .filter(attempt ->
+                        attempt.getWrittenBytes() > 0 && !attempt.getWorker().isSuspected())
+                .sorted(Comparator.comparingLong(AttemptRun::getWrittenBytes).reversed())
+                .skip(1)
+                .toList();
+        duplicates.forEach(this::cancelAttempt);
+        return duplicates;
     }
 
     /** Stops an attempt. One that had not started leaves no record. */

@@ -213,8 +213,10 @@ final class TaskRun {
         retryQueue = lost.hasStarted() ? TaskQueue.INTERRUPTED : TaskQueue.DISPLACED;
     }
 
+    /** The duplicate of an attempt whose write was refused would take the space that it needs. */
     boolean canSpeculate() {
-        return targetAttemptCount <= countHealthyAttempts();
+        return targetAttemptCount <= countHealthyAttempts()
+                && attempts.stream().allMatch(attempt -> attempt.getWrittenBytes() == 0);
     }
 
     /** Returns whether it has or awaits a speculative attempt. The replacement of an attempt on a silent worker is not one. */
