@@ -30,9 +30,6 @@ import picocli.CommandLine.ParentCommand;
 @Command(name = "rolling-restart", description = "Restart every node of a cluster in turn, while it runs queries.")
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class RollingRestartCommand implements Callable<Integer> {
-    private static final Duration HEALTH_TIMEOUT = Duration.ofMinutes(30);
-    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
-    private static final Duration RECONNECTION_TIME = Duration.ofSeconds(10);
     private static final double MAX_LOST_FRACTION = 0.1;
 
     @ParentCommand
@@ -53,6 +50,11 @@ final class RollingRestartCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Most workers of one rack to restart at a time (default: a quarter of the cluster).")
     Integer workerBatchSize;
+
+    // Tests shorten these.
+    Duration healthTimeout = Duration.ofMinutes(30);
+    Duration reportInterval = Duration.ofSeconds(30);
+    Duration reconnectionTime = Duration.ofSeconds(10);
 
     private ClusterAdmin cluster;
     private List<NodeStatus> nodes;
@@ -140,13 +142,13 @@ final class RollingRestartCommand implements Callable<Integer> {
     /** A new leader lists nodes as dead until they have reconnected, so that state counts only once it has lasted in one term. */
     private List<NodeStatus> fetchSettledNodes() throws InterruptedException {
         ClusterStatus status = cluster.fetchStatus();
-        Deadline deadline = Deadline.after(RECONNECTION_TIME);
+        Deadline deadline = Deadline.after(reconnectionTime);
         while (!deadline.hasPassed() && status.nodes().stream().anyMatch(node -> node.state() == NodeState.DEAD)) {
             Thread.sleep(ClusterAdmin.POLL_INTERVAL);
             long previousTerm = status.term();
             status = cluster.fetchStatus();
             if (status.term() != previousTerm) {
-                deadline = Deadline.after(RECONNECTION_TIME);
+                deadline = Deadline.after(reconnectionTime);
             }
         }
         return status.nodes();
@@ -205,17 +207,17 @@ final class RollingRestartCommand implements Callable<Integer> {
     }
 
     private void awaitHealthy(List<NodeStatus> restarting) throws InterruptedException {
-        Deadline deadline = Deadline.after(HEALTH_TIMEOUT);
-        Deadline reportDeadline = Deadline.after(REPORT_INTERVAL);
+        Deadline deadline = Deadline.after(healthTimeout);
+        Deadline reportDeadline = Deadline.after(reportInterval);
         for (Optional<String> problem = findProblem(); problem.isPresent(); problem = findProblem()) {
             if (reportDeadline.hasPassed()) {
                 parent.print("Waiting: " + problem.get() + "\n");
                 skipLostNodes(fetchSettledNodes(), restarting);
-                reportDeadline = Deadline.after(REPORT_INTERVAL);
+                reportDeadline = Deadline.after(reportInterval);
             }
             if (deadline.hasPassed()) {
                 throw new CommandException("Cluster %s is not healthy after %d minutes: %s"
-                        .formatted(clusterId, HEALTH_TIMEOUT.toMinutes(), problem.get()));
+                        .formatted(clusterId, healthTimeout.toMinutes(), problem.get()));
             }
             Thread.sleep(ClusterAdmin.POLL_INTERVAL);
         }

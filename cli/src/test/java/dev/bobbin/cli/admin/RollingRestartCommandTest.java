@@ -13,14 +13,21 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 class RollingRestartCommandTest {
     @ParameterizedTest
@@ -90,19 +97,49 @@ class RollingRestartCommandTest {
     @Test
     void restartsAWorkerThatReconnectsAfterAFailover() throws IOException {
         AtomicInteger statusCount = new AtomicInteger();
+
+        String output = runCommand(
+                () -> List.of(createNode(
+                        "w1", "worker", statusCount.incrementAndGet() <= 3 ? NodeState.DEAD : NodeState.ACTIVE)),
+                "true",
+                _ -> {});
+
+        assertThat(output).isEqualTo("Restarting w1\n1 nodes of cluster c1 have restarted\n");
+    }
+
+    /** The first worker dies during the restart of the second. */
+    @Test
+    void restartsNoFurtherWorkerAfterARestartedOneHasDied(@TempDir Path directory) throws IOException {
+        String output = runCommand(
+                () -> List.of(
+                        createNode(
+                                "w1",
+                                "worker",
+                                Files.exists(directory.resolve("w2")) ? NodeState.DEAD : NodeState.ACTIVE),
+                        createNode("w2", "worker", NodeState.ACTIVE),
+                        createNode("w3", "worker", NodeState.ACTIVE)),
+                "touch '%s'/$BOBBIN_NODE_ID".formatted(directory),
+                command -> {
+                    command.healthTimeout = Duration.ofSeconds(2);
+                    command.reportInterval = Duration.ZERO;
+                    command.reconnectionTime = Duration.ZERO;
+                });
+
+        assertThat(output)
+                .contains("Restarting w2", "Waiting: w1 is not active")
+                .doesNotContain("Skipping", "Restarting w3", "have restarted");
+    }
+
+    /** Returns the output of a rolling restart through a gateway that lists {@code nodes}. */
+    private static String runCommand(
+            Supplier<List<NodeStatus>> nodes, String shellCommand, Consumer<RollingRestartCommand> customizer)
+            throws IOException {
         HttpServer gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         gateway.createContext("/", exchange -> {
             try (exchange) {
                 byte[] body = Json.MAPPER.writeValueAsBytes(
                         exchange.getRequestURI().getPath().endsWith("/status")
-                                ? Map.of(
-                                        "nodes",
-                                        List.of(createNode(
-                                                "w1",
-                                                "worker",
-                                                statusCount.incrementAndGet() <= 3
-                                                        ? NodeState.DEAD
-                                                        : NodeState.ACTIVE)))
+                                ? Map.of("nodes", nodes.get())
                                 : Map.of("problems", Map.of()));
                 exchange.sendResponseHeaders(200, body.length);
                 exchange.getResponseBody().write(body);
@@ -112,11 +149,15 @@ class RollingRestartCommandTest {
         try {
             StringWriter output = new StringWriter();
             String serverUrl = "http://127.0.0.1:" + gateway.getAddress().getPort();
-            Main.createCommandLine()
-                    .setOut(new PrintWriter(output))
-                    .execute("admin", "--server", serverUrl, "rolling-restart", "c1", "true");
-
-            assertThat(output).hasToString("Restarting w1\n1 nodes of cluster c1 have restarted\n");
+            CommandLine commandLine = Main.createCommandLine().setOut(new PrintWriter(output));
+            customizer.accept(commandLine
+                    .getSubcommands()
+                    .get("admin")
+                    .getSubcommands()
+                    .get("rolling-restart")
+                    .getCommand());
+            commandLine.execute("admin", "--server", serverUrl, "rolling-restart", "c1", shellCommand);
+            return output.toString();
         } finally {
             gateway.stop(0);
         }
