@@ -1,25 +1,19 @@
 package dev.bobbin.gateway.history;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.collect.ImmutableSortedMap;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
-import dev.bobbin.gateway.util.Deadline;
+import dev.bobbin.gateway.history.ReportFetcher.FetchedReport;
 import dev.bobbin.gateway.util.PeriodicTask;
-import dev.bobbin.http.OutgoingRequest;
-import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.eclipse.jetty.http.HttpStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
 
 /**
  * Copies the reports of ended queries from the clusters to the store, before the queries expire in the clusters. The
@@ -28,16 +22,14 @@ import tools.jackson.core.JacksonException;
 public final class ReportCollector implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReportCollector.class);
     private static final Duration INTERVAL = Duration.ofMillis(500);
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     /** Bounds the requests that a leader gets from one gateway in each interval. */
     private static final int BATCH_SIZE = 50;
-
-    private record FetchedReport(String sql, byte[] encoded) {}
 
     private final ReportStore store;
     private final HistoryStore history;
     private final HistoryBuffer buffer;
     private final ClusterRegistry clusters;
+    private final ReportFetcher fetcher;
     private final PeriodicTask task;
 
     public ReportCollector(ReportStore store, HistoryStore history, HistoryBuffer buffer, ClusterRegistry clusters) {
@@ -45,6 +37,7 @@ public final class ReportCollector implements AutoCloseable {
         this.history = history;
         this.buffer = buffer;
         this.clusters = clusters;
+        fetcher = new ReportFetcher(buffer, clusters);
         task = new PeriodicTask("collect-reports", INTERVAL, this::collectReports).start();
     }
 
@@ -68,26 +61,15 @@ public final class ReportCollector implements AutoCloseable {
                 });
             }
             store.saveReports(reports);
+            fetcher.removeReports(reports.keySet());
         }
     }
 
     /** Returns empty, and leaves the report pending, if the cluster has no leader. */
     private Optional<FetchedReport> fetchReport(Cluster cluster, QueryId queryId) throws InterruptedException {
         try {
-            return cluster.getLeader()
-                    .sendOnce(
-                            OutgoingRequest.of("GET", CoordinatorPaths.QUERIES + "/" + queryId),
-                            Deadline.after(REQUEST_TIMEOUT))
-                    .map(reply -> {
-                        checkArgument(
-                                reply.status() == HttpStatus.OK_200,
-                                "the leader answered with status %s",
-                                reply.status());
-                        QueryReport report = reply.parseJson(QueryReport.class);
-                        checkArgument(report.sql() != null, "the report has no SQL");
-                        return new FetchedReport(report.sql(), ReportStore.encodeReport(report));
-                    });
-        } catch (IllegalArgumentException | JacksonException e) {
+            return fetcher.fetchReport(cluster, queryId);
+        } catch (IllegalArgumentException e) {
             LOG.warn("The history keeps only the summary of query {}: {}", queryId, e.getMessage());
             store.deletePending(queryId);
             return Optional.empty();
@@ -97,5 +79,6 @@ public final class ReportCollector implements AutoCloseable {
     @Override
     public void close() {
         task.stop();
+        fetcher.close();
     }
 }

@@ -3,6 +3,7 @@ package dev.bobbin.testing.gateway;
 import static dev.bobbin.testing.gateway.RawClient.getId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.coordinator.api.QueryDetails;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
@@ -10,15 +11,20 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.gateway.history.HistoryFilter;
 import dev.bobbin.gateway.history.HistoryStore;
+import dev.bobbin.gateway.history.ReportStore;
 import dev.bobbin.gateway.store.Database;
+import dev.bobbin.gateway.store.EmbeddedStore;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GatewayHistoryTest {
     @TempDir
@@ -104,6 +110,39 @@ class GatewayHistoryTest {
                             .required("sql")
                             .asString())
                     .isEqualTo("SELECT the whole text");
+        }
+    }
+
+    /** @param expires whether the cluster forgets the query during the outage, or only truncates its text */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheReportOfAQueryThatEndsDuringAnOutageOfTheStore(boolean expires) {
+        deployment = new ScriptedDeployment(directory, 1, Map.of());
+        deployment.properties.put(
+                "gateway.store.url", EmbeddedStore.prepare(directory.resolve("store"), Configuration.of(Map.of())));
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        client = deployment.startReadyGateway("gateway");
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            database.update(
+                    "CREATE TRIGGER fail_insert BEFORE INSERT ON query_history BEGIN SELECT RAISE(FAIL, 'full'); END");
+            AtomicInteger reportCount = new AtomicInteger();
+            cluster.details = status -> {
+                reportCount.incrementAndGet();
+                return new QueryDetails(status, List.of(), List.of());
+            };
+            QueryId queryId = new QueryId(getId(client.finish(client.post("SELECT the whole text"))));
+            Await.until(() -> reportCount.get() > 0);
+            if (expires) {
+                cluster.clearLog();
+            } else {
+                cluster.queries.get(queryId).sql = "SELECT...";
+            }
+
+            database.update("DROP TRIGGER fail_insert");
+
+            ReportStore reports = new ReportStore(database);
+            Await.until(() -> reports.find(queryId).isPresent());
+            assertThat(reports.find(queryId).orElseThrow().sql()).isEqualTo("SELECT the whole text");
         }
     }
 
