@@ -15,6 +15,7 @@ import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.StatementEffect;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -114,6 +115,13 @@ public final class CancellationSender {
         });
         return createUnconfirmedReply(
                 queryId, QueryQueue.STORE_OUTAGE_REASON + ", and the query may have moved to another cluster");
+    }
+
+    /** Keeps sending the tombstone {@code key} to {@code clusters}, in which it stands for the cancel of a query whose ID is unknown. */
+    void deferTombstone(List<Cluster> clusters, String key) {
+        for (Cluster cluster : clusters) {
+            var _ = pendingRequests.addRequest(cluster, PendingRequest.ofTombstone(cluster.getId(), key));
+        }
     }
 
     /** Returns whether the cluster in {@code queryId} can decide a kill alone. */

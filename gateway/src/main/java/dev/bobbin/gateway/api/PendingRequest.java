@@ -2,6 +2,7 @@ package dev.bobbin.gateway.api;
 
 import com.google.common.base.Strings;
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.gateway.cluster.TombstoneClient;
 import dev.bobbin.gateway.security.Principal;
 import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.CoordinatorPaths;
@@ -9,14 +10,16 @@ import dev.bobbin.http.protocol.ProtocolHeaders;
 import org.eclipse.jetty.http.HttpFields;
 
 /**
- * A cancel, kill or heartbeat that no leader has answered yet.
+ * A cancel, kill, tombstone or heartbeat that no leader has answered yet.
  *
- * @param path the path of a page, or that of the leader's endpoint for the query's ID
+ * @param queryId for a tombstone, the result of {@link #createTombstoneId}
+ * @param path the path of a page, that of the leader's endpoint for the query's ID, or that of the tombstones with a key
  * @param requiredOwner empty for an administrator
  */
 record PendingRequest(QueryId queryId, String path, String requiredOwner) {
     private static final String CANCEL_SUFFIX = "/cancel";
     private static final String HEARTBEAT_SUFFIX = "/heartbeat";
+    private static final String TOMBSTONE_PREFIX = CoordinatorPaths.TOMBSTONES + "/";
 
     static PendingRequest ofCancellation(QueryId queryId, OutgoingRequest request) {
         return new PendingRequest(
@@ -30,12 +33,25 @@ record PendingRequest(QueryId queryId, String path, String requiredOwner) {
                 queryId, formatQueryPath(queryId) + HEARTBEAT_SUFFIX, principal.admin() ? "" : principal.user());
     }
 
+    static PendingRequest ofTombstone(String clusterId, String key) {
+        return new PendingRequest(createTombstoneId(clusterId), TOMBSTONE_PREFIX + key, "");
+    }
+
+    /** Returns the ID under which a cluster's tombstones are kept, since the IDs of their queries are unknown. */
+    static QueryId createTombstoneId(String clusterId) {
+        return new QueryId("tombstones_" + clusterId);
+    }
+
     private static String formatQueryPath(QueryId queryId) {
         return CoordinatorPaths.QUERIES + "/" + queryId;
     }
 
     boolean isHeartbeat() {
         return path.equals(formatQueryPath(queryId) + HEARTBEAT_SUFFIX);
+    }
+
+    boolean isTombstone() {
+        return path.startsWith(TOMBSTONE_PREFIX);
     }
 
     boolean isKill() {
@@ -58,6 +74,9 @@ record PendingRequest(QueryId queryId, String path, String requiredOwner) {
     }
 
     OutgoingRequest createRequest() {
+        if (isTombstone()) {
+            return TombstoneClient.createAddRequest(path.substring(TOMBSTONE_PREFIX.length()));
+        }
         return createRequest(
                 requiredOwner.isEmpty()
                         ? HttpFields.EMPTY

@@ -157,6 +157,14 @@ public final class PendingRequestSender implements AutoCloseable {
         return triedStore || storeDeadline.hasPassed();
     }
 
+    /** Returns whether {@code cluster} lacks a tombstone, which can stop any of its queries that has waited in a gateway. */
+    boolean hasPendingTombstone(Cluster cluster) {
+        return Stream.of(undelivered
+                        .get(PendingRequest.createTombstoneId(cluster.getId()))
+                        .toArray(new PendingRequest[0]))
+                .anyMatch(PendingRequest::isTombstone);
+    }
+
     /** Returns whether every known cancel of {@code queryId} is now delivered. A poll that overtook one could start or commit the statement. */
     boolean deliverBeforePoll(QueryId queryId) throws InterruptedException {
         for (PendingRequest request : undelivered.get(queryId).toArray(new PendingRequest[0])) {
@@ -183,7 +191,8 @@ public final class PendingRequestSender implements AutoCloseable {
             permits.acquire();
             try {
                 QueryId targetId = mover.resolveQueryId(request.queryId());
-                if (deliverRequest(request) && (request.isHeartbeat() || mover.isOwnerConfirmed(targetId))) {
+                if (deliverRequest(request)
+                        && (request.isHeartbeat() || request.isTombstone() || mover.isOwnerConfirmed(targetId))) {
                     undelivered.remove(request.queryId(), request);
                     ownHeartbeats.remove(request);
                     delivered.add(request);

@@ -124,8 +124,13 @@ public final class QueryCanceler {
         }
         // The tombstones outlast a later restore of the store, and find a query that an earlier restore has lost.
         TombstoneWriter.Result result = tombstones.logCancellation(cancellation);
+        if (mayHaveLostStart) {
+            sender.deferTombstone(result.unanswered(), cancellation.formatKey());
+        }
         return Optional.of(stopRegistrations(result, request, deadline))
-                .filter(reply -> result.answered() || !mayHaveLostStart || reply.status() != HttpStatus.NO_CONTENT_204);
+                .filter(reply -> result.unanswered().isEmpty()
+                        || !mayHaveLostStart
+                        || reply.status() != HttpStatus.NO_CONTENT_204);
     }
 
     private boolean hasStarted(QueryId queryId) {
@@ -138,6 +143,7 @@ public final class QueryCanceler {
     private Optional<HttpReply> stopWithoutStore(
             QueueCancellation cancellation, ClusterRequest request, Deadline deadline) throws InterruptedException {
         TombstoneWriter.Result result = tombstones.logCancellation(cancellation);
+        sender.deferTombstone(result.unanswered(), cancellation.formatKey());
         HttpReply reply = stopRegistrations(result, request, deadline);
         boolean stoppedEverywhere = result.complete()
                 && (!result.clusterQueryIds().isEmpty()

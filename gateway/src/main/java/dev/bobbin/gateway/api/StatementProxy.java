@@ -401,8 +401,17 @@ public final class StatementProxy {
                         request,
                         deadline,
                         () -> !mustAwaitStoredCancels(cluster, call.getQueryId())
+                                && !mustAwaitTombstones(cluster, call.getQueryId())
                                 && pendingRequests.deliverBeforePoll(call.getQueryId())
                                 && dispatcher.admitStart(cluster, call.getQueryId(), request.headers()));
+    }
+
+    private boolean mustAwaitTombstones(Cluster cluster, QueryId queryId) {
+        return pendingRequests.hasPendingTombstone(cluster)
+                && cluster.getLiveQueries()
+                        .find(queryId)
+                        .filter(StatementProxy::isRead)
+                        .isEmpty();
     }
 
     private boolean mustAwaitStoredCancels(Cluster cluster, QueryId queryId) {

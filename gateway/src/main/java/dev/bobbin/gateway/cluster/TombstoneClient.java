@@ -21,19 +21,25 @@ public final class TombstoneClient {
 
     /** A reply with status 200 lists the queries that are registered under {@code key}. A cluster of release 0.3.0 or earlier gives another. */
     public Optional<HttpReply> addKey(String key) throws InterruptedException {
-        return sendKeys(CoordinatorPaths.TOMBSTONES, List.of(key));
+        return sendRequest(createAddRequest(key));
+    }
+
+    public static OutgoingRequest createAddRequest(String key) {
+        return createRequest(CoordinatorPaths.TOMBSTONES, List.of(key));
     }
 
     /** Returns whether the log has a tombstone or a started query for one of {@code keys}. That is false in a cluster of an earlier release. */
     public Optional<Boolean> lookUpKeys(List<String> keys) throws InterruptedException {
-        return sendKeys(CoordinatorPaths.OWNER_LOOKUP, keys)
+        return sendRequest(createRequest(CoordinatorPaths.OWNER_LOOKUP, keys))
                 .map(reply -> reply.status() == HttpStatus.OK_200 && reply.parseJson(Boolean.class));
     }
 
-    private Optional<HttpReply> sendKeys(String path, List<String> keys) throws InterruptedException {
-        return leader.sendOnce(
-                        new OutgoingRequest("POST", path, HttpFields.EMPTY, Json.MAPPER.writeValueAsString(keys)),
-                        Deadline.after(Duration.ZERO))
+    private static OutgoingRequest createRequest(String path, List<String> keys) {
+        return new OutgoingRequest("POST", path, HttpFields.EMPTY, Json.MAPPER.writeValueAsString(keys));
+    }
+
+    private Optional<HttpReply> sendRequest(OutgoingRequest request) throws InterruptedException {
+        return leader.sendOnce(request, Deadline.after(Duration.ZERO))
                 .filter(reply -> !HttpStatus.isServerError(reply.status()));
     }
 }

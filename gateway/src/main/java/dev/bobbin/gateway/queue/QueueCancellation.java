@@ -23,7 +23,7 @@ public record QueueCancellation(
     }
 
     /** Returns the key of its tombstone. That covers the slug and the owner, because a gateway without the store may be unable to check them. */
-    String formatKey() {
+    public String formatKey() {
         byte[] credentials = Json.MAPPER.writeValueAsBytes(Arrays.asList(slug, requiredOwner));
         return queryId + ":"
                 + Hashing.sha256().hashBytes(credentials).toString().substring(0, DIGEST_LENGTH);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpStatus;
 
@@ -28,9 +29,9 @@ public final class TombstoneWriter implements AutoCloseable {
     /**
      * @param clusterQueryIds the IDs under which clusters have registered the statement
      * @param complete whether every cluster has logged the tombstone
-     * @param answered whether every cluster has answered, which includes those of earlier releases
+     * @param unanswered the clusters that have not answered. Those of earlier releases answer too
      */
-    public record Result(List<QueryId> clusterQueryIds, boolean complete, boolean answered) {}
+    public record Result(List<QueryId> clusterQueryIds, boolean complete, List<Cluster> unanswered) {}
 
     private record Tombstone(String clusterId, String key) {}
 
@@ -73,8 +74,8 @@ public final class TombstoneWriter implements AutoCloseable {
     public Result logCancellation(QueueCancellation cancellation) throws InterruptedException {
         String key = cancellation.formatKey();
         recentKeys.add(key);
-        List<Optional<HttpReply>> replies =
-                ConcurrentCalls.callForEach(clusters.getAll(), cluster -> logTombstone(cluster, key));
+        List<Cluster> targets = List.copyOf(clusters.getAll());
+        List<Optional<HttpReply>> replies = ConcurrentCalls.callForEach(targets, cluster -> logTombstone(cluster, key));
         // A cluster of an earlier release answers without its queries.
         List<HttpReply> listings = replies.stream()
                 .flatMap(Optional::stream)
@@ -85,7 +86,10 @@ public final class TombstoneWriter implements AutoCloseable {
                         .flatMap(reply -> Stream.of(reply.parseJson(QueryId[].class)))
                         .toList(),
                 listings.size() == replies.size(),
-                replies.stream().allMatch(Optional::isPresent));
+                IntStream.range(0, targets.size())
+                        .filter(index -> replies.get(index).isEmpty())
+                        .mapToObj(targets::get)
+                        .toList());
     }
 
     private void retryUnlogged() throws InterruptedException {

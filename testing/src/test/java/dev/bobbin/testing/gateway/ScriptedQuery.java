@@ -54,6 +54,9 @@ final class ScriptedQuery {
     /** If set, a cancel has no effect and gets no response. */
     volatile boolean dropsCancels;
 
+    /** If set, the next poll finishes the query, as it begins the commit of a write whose tasks are saved. */
+    volatile boolean commitsOnPoll;
+
     volatile boolean hasReader = true;
     volatile boolean fullyRead;
     /** If set, every request for the query fails with it. */
@@ -83,6 +86,9 @@ final class ScriptedQuery {
             startEpochMillis = System.currentTimeMillis();
         }
         started = true;
+        if (commitsOnPoll) {
+            finish(Optional.empty());
+        }
         switch (words.getFirst()) {
             case "wait", "TABLE", "INSERT", "EXPLAIN" -> {}
             case "fail" ->

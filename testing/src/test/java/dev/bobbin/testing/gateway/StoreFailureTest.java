@@ -361,6 +361,41 @@ class StoreFailureTest {
         assertThat(query.cancelReceived).isTrue();
     }
 
+    /** @param polledName the gateway that took the kill, or one that can read it only from the store */
+    @ParameterizedTest
+    @CsvSource({"first, true", "first, false", "second, true"})
+    void aKillByTheIdInTheQueuePrecedesThePollOfItsWriteAfterARestart(String polledName, boolean storeReturns)
+            throws SQLException {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        RawClient first = deployment.startReadyGateway("first");
+        first.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        JsonNode queued = first.post("INSERT");
+        first.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        Await.until(() -> RawClient.getId(first.poll(queued)).endsWith("_c1"));
+        JsonNode write = first.poll(queued);
+        ScriptedQuery query = deployment.getQuery(write);
+        Await.until(() -> first.poll(write).has("nextUri") && query.started);
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        startQueueOutage();
+        executeInStore("ALTER TABLE pending_cancellation RENAME TO unreadable");
+        assertThat(first.getStatus("DELETE", "/api/v1/queries/" + RawClient.getId(queued)))
+                .isEqualTo(503);
+        deployment.stopGateway("first");
+        if (storeReturns) {
+            endQueueOutage();
+            executeInStore("ALTER TABLE unreadable RENAME TO pending_cancellation");
+            deployment.startGateway("first");
+            deployment.stopGateway("first");
+        }
+        RawClient polled = deployment.startGateway(polledName);
+        query.commitsOnPoll = true;
+
+        cluster.setLeader(1);
+
+        assertThat(polled.finish(write).at("/error/errorName").asString("no error"))
+                .isEqualTo("USER_CANCELED");
+    }
+
     @Test
     @ExpectedFailure("replayed-queue-url-starts-statement")
     void aCancellationThatReachesNeitherTheStoreNorALeaderOutlastsItsGateway() throws SQLException {
