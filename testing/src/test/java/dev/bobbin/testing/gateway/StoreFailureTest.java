@@ -377,13 +377,11 @@ class StoreFailureTest {
         Await.until(() -> first.poll(write).has("nextUri") && query.started);
         cluster.setLeader(ScriptedCluster.NO_LEADER);
         startQueueOutage();
-        executeInStore("ALTER TABLE pending_cancellation RENAME TO unreadable");
         assertThat(first.getStatus("DELETE", "/api/v1/queries/" + RawClient.getId(queued)))
                 .isEqualTo(503);
         deployment.stopGateway("first");
         if (storeReturns) {
             endQueueOutage();
-            executeInStore("ALTER TABLE unreadable RENAME TO pending_cancellation");
             deployment.startGateway("first");
             deployment.stopGateway("first");
         }
@@ -924,12 +922,15 @@ class StoreFailureTest {
         return queued;
     }
 
+    /** The cancel of a waiting query can reach either table. */
     private void startQueueOutage() throws SQLException {
         executeInStore("ALTER TABLE queued_query RENAME COLUMN query_id TO unreadable");
+        executeInStore("ALTER TABLE pending_cancellation RENAME TO unreadable");
     }
 
     private void endQueueOutage() throws SQLException {
         executeInStore("ALTER TABLE queued_query RENAME COLUMN unreadable TO query_id");
+        executeInStore("ALTER TABLE unreadable RENAME TO pending_cancellation");
     }
 
     private Connection connectToStore() throws SQLException {
