@@ -1,10 +1,12 @@
 package dev.bobbin.cli.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +34,7 @@ import java.util.stream.Collectors;
 final class LocalClaims {
     /**
      * @param mount see {@link FileIdentity#mount}
-     * @param importers the catalogs of its start that may have registered or imported the files of another
+     * @param importers the catalogs of its start that may have registered or imported the files of another; see {@link #identifyCatalog}
      */
     private record EarlierIdentity(String mount, List<String> importers) {}
 
@@ -46,7 +49,7 @@ final class LocalClaims {
         try {
             importers = CatalogLoader.findCatalogNames(lastStart).stream()
                     .filter(name -> IcebergConnector.mayAdoptAnyFile(lastStart, name))
-                    .map(name -> name + " ")
+                    .map(name -> identifyCatalog(lastStart, name) + " ")
                     .collect(Collectors.joining());
         } catch (ConfigurationException _) {
             // No node has run with that configuration.
@@ -73,9 +76,14 @@ final class LocalClaims {
         Configuration configuration = coordinators.getFirst();
         Map<String, EarlierIdentity> earlier = addIdentities(directory.root(), anchor, clusters, configuration);
         // The collector would not see the references of a missing catalog.
-        Map<String, EarlierIdentity> renewable = Maps.filterValues(
-                earlier,
-                identity -> CatalogLoader.findCatalogNames(configuration).containsAll(identity.importers()));
+        Set<String> catalogs = CatalogLoader.findCatalogNames(configuration).stream()
+                .map(name -> identifyCatalog(configuration, name))
+                .collect(Collectors.toSet());
+        // An operator's claim, which has the present databases, is that of the latest identity.
+        List<String> renewable = List.copyOf(
+                        Maps.filterValues(earlier, identity -> catalogs.containsAll(identity.importers()))
+                                .keySet())
+                .reversed();
         Set<String> unavailableCatalogs = new HashSet<>();
         Map<String, String> databaseIds =
                 IcebergConnector.readDatabaseIds(configuration, (catalog, _) -> unavailableCatalogs.add(catalog));
@@ -93,18 +101,24 @@ final class LocalClaims {
                 isOwn = !unavailableCatalogs.contains(warehouse.catalog())
                         && (location.toRealPath().startsWith(directory.root()) || !mayHaveTables(location));
             } else if (warehouse.hasLog()) {
-                isOwn = owners.stream().anyMatch(renewable::containsKey);
+                Optional<String> predecessor =
+                        renewable.stream().filter(owners::contains).findFirst();
+                predecessor.ifPresent(owner -> boundIds.putAll(Maps.filterKeys(
+                        claims.listDatabaseIds(location.toString(), owner),
+                        name -> requireNonNull(earlier.get(owner)).importers().stream()
+                                .anyMatch(importer -> importer.startsWith(name + "=")))));
+                isOwn = predecessor.isPresent();
             } else {
                 // A reboot looks like a copy of the block device, which is harmless only if it includes the warehouse.
                 boolean sharesDevice = Files.getAttribute(location, "unix:dev")
                         .equals(Files.getAttribute(directory.root(), "unix:dev"));
-                Optional<String> predecessor = owners.stream()
-                        .filter(owner -> renewable.containsKey(owner) && hasSameCatalogs(owner, clusters))
+                Optional<String> predecessor = renewable.stream()
+                        .filter(owner -> owners.contains(owner) && hasSameCatalogs(owner, clusters))
                         .filter(owner -> sharesDevice
                                 || anchor.mount()
                                         .equals(requireNonNull(earlier.get(owner))
                                                 .mount()))
-                        .findAny();
+                        .findFirst();
                 predecessor.ifPresent(owner -> boundIds.putAll(claims.listDatabaseIds(location.toString(), owner)));
                 isOwn = predecessor.isPresent();
             }
@@ -138,18 +152,27 @@ final class LocalClaims {
                 .collect(Collectors.toMap(
                         List::getFirst,
                         parts -> new EarlierIdentity(parts.getLast(), parts.subList(1, parts.size() - 1)),
-                        (_, later) -> later));
+                        (_, later) -> later,
+                        LinkedHashMap::new));
         String importers = CatalogLoader.findCatalogNames(configuration).stream()
                 .filter(name -> IcebergConnector.mayAdoptAnyFile(configuration, name)
                         || earlier.values().stream()
-                                .anyMatch(identity -> identity.importers().contains(name)))
-                .map(name -> name + " ")
+                                .anyMatch(identity ->
+                                        identity.importers().contains(identifyCatalog(configuration, name))))
+                .map(name -> identifyCatalog(configuration, name) + " ")
                 .collect(Collectors.joining());
         Files.write(
                 file,
                 Iterables.concat(
                         lines, Iterables.transform(clusters, cluster -> cluster + " " + importers + anchor.mount())));
         return earlier;
+    }
+
+    /** Returns a text without spaces that differs for another catalog under the same name. */
+    private static String identifyCatalog(Configuration configuration, String name) {
+        return name + "="
+                + Hashing.farmHashFingerprint64()
+                        .hashString(IcebergConnector.describeTableList(configuration, name), UTF_8);
     }
 
     /** An identity ends with a hash of its catalogs' addresses. A database at another address may be a copy. */

@@ -2,14 +2,17 @@ package dev.bobbin.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.bobbin.cli.node.ConfigurationFiles;
 import dev.bobbin.cli.warehouse.ClaimWarehouseCommand;
 import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.coordinator.identity.TokenExchange;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.rpc.membership.CoordinatorDiscovery;
+import dev.bobbin.spi.write.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,6 +94,45 @@ class LocalClaimsTest {
         properties.putAll(withImporter);
         startDeployment();
         assertThat(hasClaim()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"importer, location, %s/other", "lake, uri, jdbc:sqlite:%s/other", "lake, jdbc.catalog-name, other"})
+    void aStartWithAnotherCatalogUnderTheNameOfAnImporterHasNoClaim(String catalog, String key, String value)
+            throws IOException {
+        addCatalog("own");
+        addCatalog("importer");
+        warehouse = root.resolve("own");
+        properties.put("catalog.%s.iceberg.add-files-procedure.enabled".formatted(catalog), "true");
+        startDeployment();
+        Map<String, String> withImporter = Map.copyOf(properties);
+
+        properties.put("catalog.%s.%s".formatted(catalog, key), value.formatted(root));
+        startDeployment();
+        assertThat(hasClaim()).isFalse();
+
+        properties.clear();
+        properties.putAll(withImporter);
+        startDeployment();
+        assertThat(hasClaim()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theClaimOfALogStaysBoundToTheDatabaseOfAnImporter(boolean isImporter) throws IOException {
+        addCatalog("own");
+        warehouse = root.resolve("own");
+        properties.put("catalog.lake.iceberg.add-files-procedure.enabled", String.valueOf(isImporter));
+        startDeployment();
+        Map<String, String> originalIds = IcebergConnector.readDatabaseIds(Configuration.of(properties));
+        replaceWithCopy("production");
+
+        startDeployment();
+
+        StorageClaims claims = new StorageClaims(new LocalStorage(), ClusterIdentity.NONE);
+        String owner = Iterables.getOnlyElement(claims.listOwners(warehouse.toString()));
+        assertThat(claims.listDatabaseIds(warehouse.toString(), owner))
+                .isEqualTo(isImporter ? originalIds : IcebergConnector.readDatabaseIds(Configuration.of(properties)));
     }
 
     /** Release 0.4.0 recorded no importers, so only the configuration of its last start shows them. */

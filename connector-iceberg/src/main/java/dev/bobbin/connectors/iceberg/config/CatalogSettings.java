@@ -13,6 +13,7 @@ import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.deletion.GarbageStore;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
 import dev.bobbin.connectors.iceberg.deletion.OtherCatalogs;
+import dev.bobbin.connectors.iceberg.deletion.RealLocations;
 import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
@@ -45,6 +46,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Creates one configured catalog from its keys. */
@@ -169,6 +171,21 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                                 .replace('&', '?'),
                         getRegisteredName(),
                         config.findValue(IcebergConfig.REST_WAREHOUSE).orElse("")));
+    }
+
+    /** Two configurations with different results may have different tables. */
+    String describeTableList() {
+        return switch (config.getValue(CatalogConfig.TYPE)) {
+            case "iceberg" ->
+                getIdentity().listIdFiles().stream()
+                        .map(file -> new RealLocations().resolveFile(file.toString()))
+                        .collect(Collectors.joining());
+            case "iceberg-hive" ->
+                config.findValue(MetastoreConfig.THRIFT_URIS)
+                        .map(String::valueOf)
+                        .orElse("");
+            default -> findAddress().orElse("");
+        };
     }
 
     /** Connects once for {@link Metastore#findDatabaseId}. */

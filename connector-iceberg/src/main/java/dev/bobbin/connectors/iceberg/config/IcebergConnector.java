@@ -102,6 +102,14 @@ public final class IcebergConnector implements Connector {
                 || config.getValue(CatalogOptions.ADD_FILES_ENABLED);
     }
 
+    /** Returns where the catalog {@code name} lists its tables. It is empty for a catalog of another connector. */
+    public static String describeTableList(Configuration configuration, String name) {
+        CatalogConfig config = new CatalogConfig(name, configuration);
+        return new IcebergConnector().getCatalogTypes().contains(config.getValue(CatalogConfig.TYPE))
+                ? new CatalogSettings(config, MountChecks.NONE).describeTableList()
+                : "";
+    }
+
     /** The backup refuses a catalog that does not exist yet, which is how an empty mount point looks. */
     public static CatalogBackup createBackup(Configuration configuration, String name) {
         if (!CatalogLoader.findCatalogNames(configuration).contains(name)) {
