@@ -9,3 +9,7 @@ can lose the end of the log; see [rest-commit-markers-stay](rest-commit-markers-
 
 **A failed refresh of AWS credentials.** The SDK's provider chain hides the cause of a failure only while it looks for a provider. In version 2.59.7, a refresh
 calls the last provider directly, so `OutageRetryingClient` sees its `IOException`.
+
+**A second `add_files` after `optimize` doubles the rows.** It does, and so does Trino: its `addFiles` compares the paths with those of `table.newScan().planFiles()`,
+which are the current snapshot's. Iceberg's specification only forbids one path twice in a snapshot. Remembering every imported path would refuse the documented
+re-import after a `DELETE` by `"$path"`, and would need a list that outlives expiry. The manual now says so; an `idempotency_key` makes a retry safe.
