@@ -19,6 +19,7 @@ import dev.bobbin.connectors.iceberg.change.SnapshotChange;
 import dev.bobbin.connectors.iceberg.change.UndropTable;
 import dev.bobbin.connectors.iceberg.deletion.CommitReceipts;
 import dev.bobbin.connectors.iceberg.deletion.DroppedTables;
+import dev.bobbin.connectors.iceberg.deletion.ForeignLists;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
@@ -96,6 +97,9 @@ public final class ChangeGarbage {
         if (update instanceof Update.RegisterTable registration
                 && !(change instanceof UndropTable undrop && undrop.table().isDroppedVersion())) {
             collector.protectRegisteredFiles(key, registration);
+            new ForeignLists(recorder).addTable(key, registration.originalLocation());
+        } else if (update instanceof Update.PutTable) {
+            new ForeignLists(recorder).addFiles(key, listImportedFiles(change));
         }
     }
 
@@ -192,6 +196,16 @@ public final class ChangeGarbage {
     /** Follows the proof that {@code change} is never committed. */
     private void discardProtection(String key, CatalogChange change) {
         recorder.discardChange(key);
+        new ForeignLists(recorder)
+                .removeLists(
+                        key,
+                        switch (change) {
+                            case RegisterTable registration -> List.of(registration.metadataLocation());
+                            case UndropTable undrop
+                            when !undrop.table().isDroppedVersion() ->
+                                List.of(undrop.table().metadataLocation());
+                            default -> listImportedFiles(change);
+                        });
         if (!listImportedFiles(change).isEmpty()) {
             collector.releaseImportedFiles(key, listImportedFiles(change));
         }

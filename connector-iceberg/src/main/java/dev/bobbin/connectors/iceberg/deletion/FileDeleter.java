@@ -202,6 +202,6 @@ record FileDeleter(
     }
 
     private static String describeProtection(String listDirectory) {
-        return "register_table or unregister_table has listed them in " + listDirectory;
+        return "register_table, unregister_table or another cluster's import has listed them in " + listDirectory;
     }
 }

@@ -74,7 +74,7 @@ public record GarbageRecorder(FileStorage storage, GarbageStore store, StorageCl
                     .orElseThrow(
                             () -> new IllegalStateException(store.getWarehouse().keyName() + " is not set"))
                     .addTable(key, MetadataFiles.readMetadata(new StorageFileIo(storage), metadataLocation));
-            if (store.hasTombstone(getListKey(key))) {
+            if (isDiscarded(key)) {
                 discardChange(key);
             }
         } catch (RuntimeException e) {
@@ -91,6 +91,10 @@ public record GarbageRecorder(FileStorage storage, GarbageStore store, StorageCl
             store.addTombstone(getListKey(key));
             files.removeLists(key);
         });
+    }
+
+    boolean isDiscarded(String key) {
+        return store.getWarehouse().root() != null && store.hasTombstone(getListKey(key));
     }
 
     /** The lists have a tombstone of their own, since those of a committed undrop outlast its record. */

@@ -32,10 +32,10 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The files that a table had when it was registered or unregistered, which no collector deletes. Each such change has a directory of
+ * The files that a table had when it was registered or unregistered, or that another cluster has imported, which no collector deletes. Each such change has a directory of
  * immutable JSON arrays of locations, which stays until an operator deletes it.
  *
- * @param root the catalog's location
+ * @param root the catalog's location, or a directory that another cluster has claimed
  */
 public record ProtectedFiles(FileStorage storage, String root) {
     private static final JsonMapper MAPPER = new JsonMapper();
@@ -58,6 +58,10 @@ public record ProtectedFiles(FileStorage storage, String root) {
                 MetadataFiles.readIfValid(() -> readList(location)).ifPresent(listed -> listed.forEach(files::remove));
             }
         }
+        addFiles(key, files);
+    }
+
+    void addFiles(String key, Iterable<String> files) {
         Iterables.partition(files, MAX_FILES_PER_LIST).forEach(part -> writeList(key, part));
     }
 

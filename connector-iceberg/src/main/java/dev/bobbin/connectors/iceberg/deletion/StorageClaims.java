@@ -33,6 +33,8 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
 
     private static final String BINDING_SUFFIX = ".database";
 
+    private record Claims(String directory, Set<String> files) {}
+
     /** Returns the clusters that may delete files in {@code directory}. */
     public Set<String> listOwners(String directory) {
         return Set.copyOf(Sets.filter(listNearestClaims(directory), file -> file.equals(getOwner(file))));
@@ -64,6 +66,14 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
         new TreeSet<>(files).reversed().forEach(file -> io.createEmptyFileIfMissing(getLocation(directory, file)));
         new TreeSet<>(Sets.difference(previous, files))
                 .forEach(file -> storage.deleteFiles(List.of(getLocation(directory, file))));
+    }
+
+    /** Returns the directory whose claims decide for {@code directory}, if this cluster is not among its owners. */
+    Optional<String> findForeignDirectory(String directory) {
+        return findNearestClaims(directory, _ -> {})
+                .filter(claims ->
+                        cluster.findName().filter(claims.files()::contains).isEmpty())
+                .map(Claims::directory);
     }
 
     /** Returns the present and the earlier owners of {@code directory}. */
@@ -117,8 +127,12 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
         return listNearestClaims(directory, _ -> {});
     }
 
-    /** A directory behind a symbolic link belongs to the link's owner, unless its real path has claims. */
     private Set<String> listNearestClaims(String directory, Consumer<String> onDenial) {
+        return findNearestClaims(directory, onDenial).map(Claims::files).orElse(Set.of());
+    }
+
+    /** A directory behind a symbolic link belongs to the link's owner, unless its real path has claims. */
+    private Optional<Claims> findNearestClaims(String directory, Consumer<String> onDenial) {
         Stream<String> paths = LocalStorage.findPath(directory).isPresent()
                 ? Stream.of(new RealLocations().resolveDirectory(directory), IcebergLocations.normalize(directory))
                         .distinct()
@@ -128,11 +142,13 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
                 Set<String> files = Listings.listIfPermitted(storage, path + "/" + DIRECTORY_NAME, onDenial)
                         .keySet();
                 if (!files.isEmpty()) {
-                    return files.stream().map(IcebergLocations::getFileName).collect(Collectors.toSet());
+                    return Optional.of(new Claims(
+                            path,
+                            files.stream().map(IcebergLocations::getFileName).collect(Collectors.toSet())));
                 }
             }
         }
-        return Set.of();
+        return Optional.empty();
     }
 
     private static String getLocation(String directory, String name) {

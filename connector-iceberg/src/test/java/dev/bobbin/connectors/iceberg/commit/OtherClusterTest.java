@@ -1,0 +1,128 @@
+package dev.bobbin.connectors.iceberg.commit;
+
+import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.write.SaveMode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Another cluster, whose catalog the owner lacks, registers or imports the files of the owner's table {@code flat}. */
+@ParameterizedClass
+@ValueSource(strings = {"iceberg", "iceberg-jdbc", "iceberg-rest"})
+class OtherClusterTest extends CatalogFixture {
+    private Lakehouse other;
+    private Path dataFile;
+
+    OtherClusterTest(String type) {
+        super(type);
+    }
+
+    @BeforeEach
+    void connectOtherCluster() throws IOException {
+        first.execute(first.prepareCreate("flat", Lakehouse.defineTable(COLUMNS), SaveMode.FAIL, createRows(0, 4)));
+        dataFile = Lakehouse.listFiles(Path.of(getMetadata("flat").location()), ".parquet")
+                .getFirst();
+        Files.createDirectory(root.resolve("other"));
+        connectAs("other-1");
+        other.createSchema("s");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"register_table, true", "register_table, false", "add_files, true", "add_files, false"})
+    void theOwnerKeepsTheSharedFiles(String procedure, boolean isDrop) {
+        other.execute(prepareAdoption(procedure));
+
+        first.execute(first.prepareDelete("flat", Expression.TRUE));
+        first.commit(isDrop ? first.prepareDrop("flat") : prepareFullExpiry("flat"), LEADER);
+
+        assertThat(first.purgeGarbage("flat"))
+                .singleElement()
+                .asString()
+                .contains(getListDirectory().toString());
+        assertThat(other.readRows("u")).containsExactlyInAnyOrderElementsOf(createRows(0, 4));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"register_table", "add_files"})
+    void aStatementThatIsNeverCommittedProtectsNothing(String procedure) {
+        Write adoption = prepareAdoption(procedure);
+
+        var _ = other.commit(adoption, pauseOnce(() -> other.catalog().cleanUp(adoption.handle(), List.of(), false)));
+        first.execute(first.prepareDrop("flat"));
+
+        assertThat(dataFile).doesNotExist();
+    }
+
+    @Test
+    void aRefusedRepetitionLeavesOnlyTheFirstList() throws IOException {
+        other.execute(prepareAdoption("add_files"));
+
+        assertRejected(() -> other.execute(prepareImport()), StandardErrorCode.ALREADY_EXISTS);
+
+        assertThat(Lakehouse.listFiles(getListDirectory(), "")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"register_table", "add_files"})
+    void theStatementSucceedsIfItCannotWriteToTheOwnersStorage(String procedure) throws IOException {
+        Files.createDirectories(getListDirectory().getParent());
+        Files.createFile(getListDirectory());
+
+        other.execute(prepareAdoption(procedure));
+
+        assertThat(other.readRows("u")).hasSize(4);
+    }
+
+    /** The catalogs of a claiming cluster are visible to the collector, so a list would only prevent an erasure. */
+    @ParameterizedTest
+    @ValueSource(strings = {"register_table", "add_files"})
+    void anOwnerWritesNoList(String procedure) {
+        connectAs(Lakehouse.OWNER);
+
+        other.execute(prepareAdoption(procedure));
+
+        assertThat(getListDirectory()).doesNotExist();
+    }
+
+    private void connectAs(String cluster) {
+        other = Lakehouse.connectCluster(
+                cluster,
+                Map.of(
+                        "type", "iceberg-jdbc",
+                        "uri", "jdbc:sqlite:" + root.resolve("other.db"),
+                        "location", root.resolve("other").toString(),
+                        "iceberg.register-table-procedure.enabled", "true",
+                        "iceberg.add-files-procedure.enabled", "true"));
+    }
+
+    private Write prepareAdoption(String procedure) {
+        if (procedure.equals("register_table")) {
+            return other.prepareCall(
+                    procedure, "u", Map.of("table_location", getMetadata("flat").location()));
+        }
+        other.execute(other.prepareCreate("u", Lakehouse.defineTable(COLUMNS), SaveMode.FAIL, List.of()));
+        return prepareImport();
+    }
+
+    private Write prepareImport() {
+        return other.prepareCall("add_files", "u", Map.of("location", dataFile.toString(), "format", "PARQUET"));
+    }
+
+    private Path getListDirectory() {
+        return warehouse.resolve(".bobbin-garbage/.protected");
+    }
+}
