@@ -92,7 +92,7 @@ public record CatalogBackup(
 
     /** @param keptFiles the files that {@code directory} must have, to which the copies are added */
     private Summary copyCatalog(Path directory, Set<Path> keptFiles) throws IOException {
-        RelationCopier copier = new RelationCopier(storage, warehouse, directory);
+        RelationCopier copier = new RelationCopier(storage, warehouse, directory, new CopyVerifier());
         Map<String, RelationCopier.Result> results = new HashMap<>();
         Set<String> earlierProblems = new HashSet<>();
         Set<QualifiedName> incompleteNames = new HashSet<>();

@@ -34,7 +34,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.view.ViewMetadataParser;
 
 /** Copies the files of one version of a table or view to {@code directory}. Those files never change, so none is copied twice. */
-record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory) {
+record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory, CopyVerifier verifier) {
     /** Has the files outside the catalog's location, below their schemes. No schema's directory has a hyphen in its name. */
     static final String EXTERNAL_DIRECTORY = "external-files";
 
@@ -62,10 +62,17 @@ record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory) 
         Set<String> problems = ConcurrentHashMap.newKeySet();
         TableFiles files =
                 TableFiles.list(table, io, (_, read) -> findProblem(read).ifPresent(problems::add));
-        result.problems().addAll(problems);
         result.listRoots().putAll(ProtectedFiles.listEarlierRoots(table));
         Stream.of(files.snapshotFiles(), files.manifests(), files.contentFiles())
                 .forEach(locations -> copyFiles(locations, result.copies(), result.problems()::add));
+        // A manifest that fails only now has been copied, and was deleted since.
+        TableFiles.readContentFiles(table, io, (_, read) -> findProblem(read).ifPresent(_ -> {}), file -> {
+            Path copy = getCopyPath(file.location());
+            if (result.copies().contains(copy)) {
+                verifier.findProblem(file, copy).ifPresent(problems::add);
+            }
+        });
+        result.problems().addAll(problems);
         // No snapshot needs an earlier metadata file, and other engines may delete it.
         copyFiles(
                 table.previousFiles().stream()

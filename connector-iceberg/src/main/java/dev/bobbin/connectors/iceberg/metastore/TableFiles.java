@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ContentFile;
@@ -107,13 +108,27 @@ public record TableFiles(
         return List.copyOf(manifests.values());
     }
 
+    /** Passes the data and delete files of all snapshots to {@code consumer}, on any thread. */
+    public static void readContentFiles(
+            TableMetadata table, FileIO io, BiConsumer<String, Runnable> reader, Consumer<ContentFile<?>> consumer) {
+        var _ = ParallelLoader.loadAll(readManifestLists(table, io, reader), manifest -> {
+            reader.accept(manifest.path(), () -> readManifest(table, manifest, io, "*", consumer));
+            return manifest;
+        });
+    }
+
     private static List<String> readLocations(TableMetadata table, ManifestFile manifest, FileIO io) {
+        List<String> locations = new ArrayList<>();
+        readManifest(table, manifest, io, "file_path", file -> locations.add(file.location()));
+        return locations;
+    }
+
+    private static void readManifest(
+            TableMetadata table, ManifestFile manifest, FileIO io, String column, Consumer<ContentFile<?>> consumer) {
         try (ManifestReader<? extends ContentFile<?>> reader = manifest.content() == ManifestContent.DATA
                 ? ManifestFiles.read(manifest, io, table.specsById())
                 : ManifestFiles.readDeleteManifest(manifest, io, table.specsById())) {
-            List<String> locations = new ArrayList<>();
-            reader.select(List.of("file_path")).forEach(file -> locations.add(file.location()));
-            return locations;
+            reader.select(List.of(column)).forEach(consumer);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -18,9 +18,11 @@ import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -38,10 +40,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
@@ -115,6 +120,48 @@ class CatalogBackupTest {
 
         assertThat(copyWhile().problems()).containsExactly("s.t: File %s does not exist".formatted(missing));
         assertThat(restoreBackup().readRows(QUOTED_NAME)).hasSize(2);
+    }
+
+    /** The byte at offset 10 is in the first page's header, or in a deletion vector. */
+    @ParameterizedTest
+    @CsvSource({
+        ".parquet, empty",
+        ".parquet, header",
+        ".parquet, value",
+        ".parquet, footer",
+        ".puffin, empty",
+        ".puffin, header"
+    })
+    void namesADamagedDataOrDeleteFile(String suffix, String damage) throws Exception {
+        lake.execute(lake.prepareCreate(
+                "u",
+                Lakehouse.defineTable(DEFINITION.columns(), null, List.of(), List.of(), 3, null),
+                SaveMode.FAIL,
+                createRows(1, 2, 3)));
+        lake.execute(lake.prepareRowDelete("u", Expression.TRUE, List.of(List.of(2))));
+        Path file = Lakehouse.listFiles(warehouse, suffix).stream()
+                .filter(path -> path.toString().contains("/s/u-"))
+                .findFirst()
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(file);
+        ByteArrayInputStream firstPage = new ByteArrayInputStream(bytes, 4, bytes.length);
+        switch (damage) {
+            case "empty" -> bytes = new byte[0];
+            case "header" -> bytes[10] ^= 1;
+            case "footer" -> bytes[bytes.length - 40] ^= 1;
+            default -> {
+                var _ = Util.readPageHeader(firstPage);
+                bytes[bytes.length - firstPage.available()] ^= 1;
+            }
+        }
+        Files.write(file, bytes);
+
+        assertThat(copyWhile().problems())
+                .singleElement()
+                .asString()
+                .startsWith("s.u: ")
+                .contains(file.toString());
+        assertThat(target.resolve(warehouse.relativize(file))).hasBinaryContent(bytes);
     }
 
     @Test
