@@ -133,6 +133,7 @@ public final class StorageFileIo implements FileIO {
 
         @Override
         public SeekableInputStream newStream() {
+            MetadataSizeLimit.checkSize(location, getLength());
             try (FileStream stream = new FileStream(storage.openFile(entry.get()))) {
                 byte[] bytes = stream.readAllBytes();
                 Optional<MetadataChecksum> checksum =
@@ -140,6 +141,7 @@ public final class StorageFileIo implements FileIO {
                 if (checksum.isPresent() && !checksum.get().isValid(bytes)) {
                     throw new IOException("it does not match its property bobbin-checksum");
                 }
+                MetadataSizeLimit.checkContent(location, bytes);
                 if (checksum.isEmpty() && isManifestList) {
                     checkBlocksComplete(bytes);
                 } else if (checksum.isEmpty()) {
@@ -232,6 +234,8 @@ public final class StorageFileIo implements FileIO {
                 byte[] bytes = MetadataChecksum.findFormat(location)
                         .map(format -> format.addTo(content.toByteArray()))
                         .orElseGet(content::toByteArray);
+                // Otherwise the table would be unreadable after the commit.
+                MetadataSizeLimit.checkContent(location, bytes);
                 // The library records the position after the close as the file's size.
                 position = bytes.length;
                 createdLocations.add(location);

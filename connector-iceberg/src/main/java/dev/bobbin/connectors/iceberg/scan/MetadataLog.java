@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.spi.io.ParallelLoader;
 import java.util.HashMap;
 import java.util.List;
@@ -65,7 +66,9 @@ final class MetadataLog {
         try {
             table = TableMetadataParser.read(files, location);
         } catch (RuntimeException e) {
-            if (e instanceof BobbinException known && known.getFailure().retryable()) {
+            if (e instanceof BobbinException known
+                    && (known.getFailure().retryable()
+                            || known.getFailure().hasCode(StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES))) {
                 throw e;
             }
             return Map.of();
