@@ -81,6 +81,30 @@ class GarbageCollectionIT {
         }
     }
 
+    /** Release 0.4.0 stored only the name and the mount of each identity. */
+    @Test
+    void theFirstStartAfterAnUpgradeWithoutAnImporterHasNoClaim(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        Path state = directory.resolve("state");
+        try (ProcessCluster cluster = ProcessCluster.start(
+                state,
+                "--workers=1",
+                "--spool-nodes=2",
+                "--set=catalog.importer.type=iceberg",
+                "--set=catalog.importer.location=" + directory.resolve("importer"),
+                "--set=catalog.importer.iceberg.add-files-procedure.enabled=true")) {
+            executeSql(cluster, "CREATE SCHEMA iceberg.s");
+            executeSql(cluster, "CREATE VIEW v AS SELECT 1 AS x");
+        }
+        Path identities = state.resolve("cluster-identities");
+        assertThat(identities).content().contains(" importer=");
+        Files.writeString(identities, Files.readString(identities).replaceAll(" importer=\\w+", ""));
+
+        try (ProcessCluster cluster = ProcessCluster.start(state, "--workers=1", "--spool-nodes=2")) {
+            assertThat(executeSql(cluster, "DROP VIEW v")).contains("has not claimed");
+        }
+    }
+
     /** Returns the exit code of {@code bobbin warehouse claim}. */
     static int runClaim(ProcessCluster cluster, String... arguments) {
         Path file = cluster.awaitLeader(FIRST_CLUSTER).getDataDirectory().resolveSibling("node.properties");

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.RestCatalogServer;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
+import dev.bobbin.connectors.iceberg.deletion.RetentionClock;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.plan.expression.Expression;
@@ -24,10 +26,13 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.http.HttpStatus;
@@ -279,6 +284,24 @@ class IncompleteEvidenceTest extends CatalogFixture {
 
         assertThatThrownBy(() -> (isCached ? first : second).purgeGarbage("t"))
                 .hasMessageContaining(record + " is invalid");
+    }
+
+    /** The coordinator must see the error to stop the catalog's collection, and a manifest that it interrupts is not invalid. */
+    @Test
+    void aLackOfHeapEndsThePassAndDeletesNothing() throws IOException {
+        first.commit(first.prepareDrop("t"), LEADER);
+        Lakehouse exhausted = connectWith(
+                interceptStorage(call -> {
+                    if (call.startsWith("openFile") && call.contains("-m0.avro")) {
+                        throw new CompletionException(new OutOfMemoryError());
+                    }
+                }),
+                new RetentionClock(InstantSource.system(), Ticker.systemTicker(), Duration.ZERO),
+                () -> {});
+
+        assertThatThrownBy(exhausted::collectGarbage).hasRootCauseInstanceOf(OutOfMemoryError.class);
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
     }
 
     @Test

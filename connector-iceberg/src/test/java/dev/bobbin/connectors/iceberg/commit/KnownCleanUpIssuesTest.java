@@ -10,11 +10,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The known issues of the clean-up after a killed commit attempt. */
+/** The known issues of the clean-up after a killed commit attempt, or after the loss of a cluster's state. */
 class KnownCleanUpIssuesTest extends CatalogFixture {
     KnownCleanUpIssuesTest() {
         super("iceberg-jdbc");
@@ -34,6 +35,20 @@ class KnownCleanUpIssuesTest extends CatalogFixture {
                 .beginAlterTable(Lakehouse.createKey(), "s", "t", new TableAlteration.SetComment(null, "first")));
 
         assertThat(listMetadataAfterKill(comment)).hasSize(2);
+    }
+
+    /** The write stands for a checkpoint. Its cluster is emptied, and claims the storage under its new identity. */
+    @Test
+    @ExpectedFailure("emptied-cluster-leaves-uncommitted-files")
+    void deletesTheUncommittedFilesOfAnEmptiedCluster() throws IOException {
+        var _ = first.prepareInsert("t", createRows(4, 5));
+        Lakehouse.claimDirectory("c1-2", warehouse);
+        Lakehouse emptied = Lakehouse.connectCluster("c1-2", properties);
+
+        emptied.execute(
+                Write.of(emptied.catalog().beginRemoveOrphanFiles(Lakehouse.createKey(), "s", "t", Duration.ZERO)));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
     }
 
     /** The first attempt stops at its fence without an attempt record, while the next leader commits and cleans up. */
