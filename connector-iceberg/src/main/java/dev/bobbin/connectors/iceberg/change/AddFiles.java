@@ -22,7 +22,11 @@ public record AddFiles(
     @Override
     public CommitDecision decideUpdate(CommitAttempt attempt) {
         TableMetadata base = table.getMetadata(attempt.metastore());
-        if (base.currentSchemaId() != schemaId || base.defaultSpecId() != specId) {
+        // After a restore, the IDs can mean another schema and spec.
+        if (base.currentSchemaId() != schemaId
+                || base.defaultSpecId() != specId
+                || !base.schema().sameSchema(layout.getSchema())
+                || !base.spec().fields().equals(layout.getSpec().fields())) {
             throw CatalogChecks.createConflictError(table.name());
         }
         RealLocations realLocations = new RealLocations();

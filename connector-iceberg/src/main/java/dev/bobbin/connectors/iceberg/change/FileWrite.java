@@ -34,7 +34,13 @@ public sealed interface FileWrite extends SnapshotChange
     default PartitionSpec getCompatibleSpec(TableMetadata current) {
         Schema written = layout().getSchema();
         PartitionSpec spec = current.specsById().get(layout().getSpec().specId());
+        // After a restore, a new column can have a field ID that the write knew under another name.
+        boolean hasHadNames = current.schemas().stream()
+                .anyMatch(schema -> schema.idToName()
+                        .entrySet()
+                        .containsAll(written.idToName().entrySet()));
         if (spec == null
+                || !hasHadNames
                 || !spec.fields().equals(layout().getSpec().fields())
                 || !TypeUtil.getProjectedIds(current.schema()).containsAll(TypeUtil.getProjectedIds(written))
                 || !CheckCompatibility.writeCompatibilityErrors(current.schema(), written, false)

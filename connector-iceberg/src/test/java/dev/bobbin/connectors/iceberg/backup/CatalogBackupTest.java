@@ -19,9 +19,11 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.ColumnDefinition;
 import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.TableAlteration;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -33,6 +35,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -374,6 +377,50 @@ class CatalogBackupTest {
         assertThat(lake.commit(insert, Lakehouse.LEADER)).isInstanceOf(CommitResult.Rejected.class);
         assertThat(lake.readRows("t")).hasSize(2);
         assertThat(other.commit(creation, Lakehouse.LEADER)).isEqualTo(result);
+    }
+
+    /** The restore takes back the last field ID and schema ID, so the next column gets those of {@code salary}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWriteFromBeforeARestoreFillsNoOtherColumn(boolean isImport) throws Exception {
+        var _ = copyWhile();
+        Map<String, String> importing = new HashMap<>(properties);
+        importing.put("iceberg.add-files-procedure.enabled", "true");
+        lake = Lakehouse.connect(importing);
+        addColumn("salary");
+        Write insert = lake.prepareInsert("t", List.of(List.of(Value.of(3), Value.of(90_000))));
+        Path file = Lakehouse.listFiles(warehouse, ".parquet").stream()
+                .filter(path -> path.toString().contains(insert.handle().idempotencyKey()))
+                .findFirst()
+                .orElseThrow();
+        Path source = Files.copy(file, target.resolveSibling("source.parquet"));
+        Write write = isImport
+                ? lake.prepareCall("add_files", "t", Map.of("location", source.toString(), "format", "PARQUET"))
+                : insert;
+        if (type.equals("iceberg")) {
+            PathUtils.deleteDirectory(warehouse.resolve("catalog-log"));
+            PathUtils.delete(warehouse.resolve("catalog-log-end"));
+            PathUtils.copyDirectory(target.resolve("catalog-log"), warehouse.resolve("catalog-log"));
+        } else {
+            restoreRows(properties.get("uri"), target);
+        }
+        lake = Lakehouse.connect(importing);
+        addColumn("bonus");
+
+        assertThat(lake.commit(write, Lakehouse.LEADER)).asString().contains("columns or partitioning changed");
+        assertThat(lake.readRows("t")).hasSize(2);
+    }
+
+    private void addColumn(String name) {
+        ColumnDefinition column = TableDefinition.ofColumns(List.of(new Column(name, SimpleType.BIGINT)))
+                .columns()
+                .getFirst();
+        lake.execute(Write.of(lake.catalog()
+                .beginAlterTable(
+                        Lakehouse.createKey(),
+                        "s",
+                        "t",
+                        new TableAlteration.AddColumn(List.of(), column, false, null, false))));
     }
 
     /** Runs one of {@code jobs} between each read of the catalog and the copy of its files. */
