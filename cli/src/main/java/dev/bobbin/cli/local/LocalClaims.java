@@ -40,27 +40,31 @@ final class LocalClaims {
 
     private static final String IDENTITIES_FILE = "cluster-identities";
 
+    /** Follows the name in each line, except in those of release 0.4.0, which recorded no importers. */
+    private static final String IMPORTERS_MARK = "-";
+
     private LocalClaims() {}
 
-    /** Gives the importers of {@code lastStart} to the identities that have none, as those of release 0.4.0. */
+    /** Completes the identities of release 0.4.0. Any Iceberg catalog of {@code lastStart} may have been an importer at an earlier start. */
     static void addImporters(Path root, Configuration lastStart) throws IOException {
         Path file = root.resolve(IDENTITIES_FILE);
         String importers;
         try {
             importers = CatalogLoader.findCatalogNames(lastStart).stream()
-                    .filter(name -> IcebergConnector.mayAdoptAnyFile(lastStart, name))
+                    .filter(name ->
+                            !IcebergConnector.describeTableList(lastStart, name).isEmpty())
                     .map(name -> identifyCatalog(lastStart, name) + " ")
                     .collect(Collectors.joining());
         } catch (ConfigurationException _) {
             // No node has run with that configuration.
             return;
         }
-        if (!importers.isEmpty() && Files.exists(file)) {
+        if (Files.exists(file)) {
             List<String> lines = new ArrayList<>(Files.readAllLines(file));
             for (int index = 1; index < lines.size(); index++) {
                 List<String> parts = Splitter.on(' ').splitToList(lines.get(index));
                 if (parts.size() == 2) {
-                    lines.set(index, parts.getFirst() + " " + importers + parts.getLast());
+                    lines.set(index, formatLine(parts.getFirst(), importers, parts.getLast()));
                 }
             }
             Files.write(file, lines);
@@ -151,7 +155,11 @@ final class LocalClaims {
                 .filter(parts -> parts.size() > 1)
                 .collect(Collectors.toMap(
                         List::getFirst,
-                        parts -> new EarlierIdentity(parts.getLast(), parts.subList(1, parts.size() - 1)),
+                        parts -> new EarlierIdentity(
+                                parts.getLast(),
+                                parts.subList(1, parts.size() - 1).stream()
+                                        .filter(part -> !part.equals(IMPORTERS_MARK))
+                                        .toList()),
                         (_, later) -> later,
                         LinkedHashMap::new));
         String importers = CatalogLoader.findCatalogNames(configuration).stream()
@@ -164,8 +172,14 @@ final class LocalClaims {
         Files.write(
                 file,
                 Iterables.concat(
-                        lines, Iterables.transform(clusters, cluster -> cluster + " " + importers + anchor.mount())));
+                        lines,
+                        Iterables.transform(clusters, cluster -> formatLine(cluster, importers, anchor.mount()))));
         return earlier;
+    }
+
+    /** @param importers each followed by a space */
+    private static String formatLine(String cluster, String importers, String mount) {
+        return cluster + " " + IMPORTERS_MARK + " " + importers + mount;
     }
 
     /** Returns a text without spaces that differs for another catalog under the same name. */

@@ -135,13 +135,14 @@ class LocalClaimsTest {
                 .isEqualTo(isImporter ? originalIds : IcebergConnector.readDatabaseIds(Configuration.of(properties)));
     }
 
-    /** Release 0.4.0 recorded no importers, so only the configuration of its last start shows them. */
+    /** Release 0.4.0 recorded no importers, and any catalog of its last start may have been one at an earlier start. */
     @Test
     void theFirstStartAfterAnUpgradeWithoutAnImporterHasNoClaim() throws IOException {
         addCatalog("own");
         warehouse = root.resolve("own");
         startDeployment();
-        properties.put("catalog.lake.iceberg.add-files-procedure.enabled", "true");
+        Path identities = root.resolve("cluster-identities");
+        Files.writeString(identities, Files.readString(identities).replace(" - ", " "));
         LocalClaims.addImporters(root, Configuration.of(properties));
 
         properties.keySet().removeIf(name -> name.startsWith("catalog.lake."));
@@ -155,6 +156,7 @@ class LocalClaimsTest {
         addCatalog("own");
         warehouse = root.resolve("own");
         startDeployment();
+        LocalClaims.addImporters(root, Configuration.of(properties));
 
         properties.keySet().removeIf(name -> name.startsWith("catalog.lake."));
         startDeployment();

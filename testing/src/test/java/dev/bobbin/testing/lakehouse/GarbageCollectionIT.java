@@ -91,14 +91,13 @@ class GarbageCollectionIT {
                 "--workers=1",
                 "--spool-nodes=2",
                 "--set=catalog.importer.type=iceberg",
-                "--set=catalog.importer.location=" + directory.resolve("importer"),
-                "--set=catalog.importer.iceberg.add-files-procedure.enabled=true")) {
+                "--set=catalog.importer.location=" + directory.resolve("importer"))) {
             executeSql(cluster, "CREATE SCHEMA iceberg.s");
             executeSql(cluster, "CREATE VIEW v AS SELECT 1 AS x");
         }
         Path identities = state.resolve("cluster-identities");
-        assertThat(identities).content().contains(" importer=");
-        Files.writeString(identities, Files.readString(identities).replaceAll(" importer=\\w+", ""));
+        assertThat(identities).content().contains(" - ");
+        Files.writeString(identities, Files.readString(identities).replace(" - ", " "));
 
         try (ProcessCluster cluster = ProcessCluster.start(state, "--workers=1", "--spool-nodes=2")) {
             assertThat(executeSql(cluster, "DROP VIEW v")).contains("has not claimed");
