@@ -1,14 +1,16 @@
 package dev.bobbin.formats.text;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import io.airlift.compress.v3.Decompressor;
 import io.airlift.compress.v3.lzo.LzoDecompressor;
-import io.airlift.compress.v3.lzo.LzopHadoopStreams;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
 
 /**
  * Decompresses chunks that follow their lengths. The library's streams allocate any length that a file states, and some end silently
@@ -106,7 +108,22 @@ abstract class BlockStream extends InputStream {
 
     /** One member of an lzop file: a header, then chunks, each after both of its lengths and its checksums, then a length of 0. */
     static final class Lzop extends BlockStream {
-        private static final int FLAGS_OFFSET = 17;
+        private static final byte[] MAGIC = HexFormat.of().parseHex("894c5a4f000d0a1a0a");
+
+        /** The header between the magic number and the file's name, from version 0.94 on. Its last byte is the name's length. */
+        private static final int HEADER_BYTES = 25;
+
+        private static final int METHOD_OFFSET = 6;
+        private static final int FLAGS_OFFSET = 8;
+
+        /** The methods from 1 to this are compressors of the one format LZO1X. */
+        private static final int LAST_LZO1X_METHOD = 3;
+
+        /** The flags of an extra field, of a file in several parts, and of a filter. */
+        private static final int UNSUPPORTED_FLAGS = 0x40 | 0x400 | 0x800;
+
+        private static final int HEADER_CRC_FLAG = 0x1000;
+
         /** The flags of the checksums of each decompressed chunk. The next higher bits are those of each compressed one. */
         private static final int ADLER_FLAG = 0x1;
 
@@ -116,12 +133,22 @@ abstract class BlockStream extends InputStream {
 
         Lzop(InputStream member) throws IOException {
             super(member, new LzoDecompressor());
-            input.mark(FLAGS_OFFSET + Integer.BYTES);
-            flags = ByteBuffer.wrap(readStoredBytes(FLAGS_OFFSET + Integer.BYTES))
-                    .getInt(FLAGS_OFFSET);
-            input.reset();
-            // The library verifies and consumes the header.
-            var _ = new LzopHadoopStreams().createInputStream(input);
+            if (!Arrays.equals(readStoredBytes(MAGIC.length), MAGIC)) {
+                throw new IOException("a part lacks the magic number of lzop");
+            }
+            byte[] header = readStoredBytes(HEADER_BYTES);
+            flags = ByteBuffer.wrap(header).getInt(FLAGS_OFFSET);
+            int method = header[METHOD_OFFSET];
+            if (method < 1 || method > LAST_LZO1X_METHOD || (flags & UNSUPPORTED_FLAGS) != 0) {
+                throw new IOException("the method %d with the flags 0x%x is not supported".formatted(method, flags));
+            }
+            byte[] name = readStoredBytes(Byte.toUnsignedInt(header[HEADER_BYTES - 1]));
+            int checksum = input.readInt();
+            verifyChecksums(
+                    ByteBuffer.wrap(Bytes.concat(header, name)),
+                    (flags & HEADER_CRC_FLAG) == 0 ? ADLER_FLAG : CRC_FLAG,
+                    checksum,
+                    checksum);
         }
 
         @Override

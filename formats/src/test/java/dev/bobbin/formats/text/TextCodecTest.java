@@ -114,6 +114,21 @@ class TextCodecTest {
         assertThatThrownBy(() -> readText(TextCodec.LZO, file)).hasMessageContaining("checksum");
     }
 
+    /** lzop 1.04 wrote these with the options {@code -1}, {@code -9} and {@code -9 --crc32}. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "894c5a4f000d0a1a0a104020a0094002010300000d000000006b436b5900000000002a0502df0000006300000029257c24370866697273742c6c696e650a2023280000027273742c6c696e650a66697273742c6c696e650a11000000000000",
+                "894c5a4f000d0a1a0a104020a0094003090300000d000000006b436b5900000000002aa802e80000006300000013257c24371c66697273742c6c696e650a2037280011000000000000",
+                "894c5a4f000d0a1a0a104020a0100103090300110c000000006b436b59000000000078a7ae7700000063000000139c52601f1c66697273742c6c696e650a2037280011000000000000"
+            })
+    void readsEachMethodOfLzopAndVerifiesItsHeader(String hex) throws IOException {
+        byte[] file = HexFormat.of().parseHex(hex);
+        assertThat(readText(TextCodec.LZO, file)).isEqualTo(SHORT_TEXT);
+        file[25] ^= 1;
+        assertThatThrownBy(() -> readText(TextCodec.LZO, file)).hasMessageContaining("checksum");
+    }
+
     private String readText(TextCodec codec, byte[] content) throws IOException {
         FileStorage storage = new LocalStorage();
         Path path = Files.write(root.resolve("a." + codec), content);
