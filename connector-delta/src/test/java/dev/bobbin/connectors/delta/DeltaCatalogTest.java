@@ -14,6 +14,7 @@ import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.formats.footer.FooterCache;
+import dev.bobbin.formats.table.FooterReservation;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.Pushdown;
@@ -224,6 +225,21 @@ class DeltaCatalogTest {
             Files.writeString(checksum, content);
             assertThatThrownBy(this::readRows).hasMessageContaining("00000000000000000000.crc records");
         }
+    }
+
+    @Test
+    void countsTheRemovedFilesThatKernelHolds() throws IOException {
+        table.setSchema("long").commitVersion(0);
+        String name = "x".repeat(10_000);
+        for (int index = 0; index <= FooterReservation.LIMIT_BYTES / 32 / name.length(); index++) {
+            table.addAction("remove", Map.of("path", name + index, "dataChange", true));
+        }
+        table.commitVersion(1);
+        try (FooterReservation otherLoads = new FooterReservation()) {
+            otherLoads.reserveBytes(FooterReservation.LIMIT_BYTES / 32 * 31, "other tables");
+            assertThatThrownBy(this::readRows).hasMessageContaining("a third of the coordinator's heap");
+        }
+        assertThat(readRows()).isEmpty();
     }
 
     /** The vector has the positions 3, 4, 7, 11, 18 and 29. */

@@ -21,11 +21,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonParser;
 
-/** Reads the JSON files of a log. */
-record CommitReader(KernelFileSystem fileSystem) implements JsonHandler {
+/**
+ * Reads the JSON files of a log.
+ *
+ * @param heapListener receives the bytes that Kernel keeps for each added or removed file until its replay ends
+ */
+record CommitReader(KernelFileSystem fileSystem, LongConsumer heapListener) implements JsonHandler {
+    /** An entry of a hash set with a parsed URI, without the two copies of its text. */
+    private static final int FILE_KEY_BYTES = 200;
 
     @Override
     public CloseableIterator<ColumnarBatch> readJsonFiles(
@@ -45,7 +52,7 @@ record CommitReader(KernelFileSystem fileSystem) implements JsonHandler {
         return new ActionBatchIterator(schema, () -> readActions(parser.get(), schema), input::close);
     }
 
-    private static List<Object> readActions(JsonParser parser, StructType schema) {
+    private List<Object> readActions(JsonParser parser, StructType schema) {
         List<Object> actions = new ArrayList<>();
         long endOffset = parser.currentLocation().getByteOffset() + ColumnSource.TARGET_COLUMN_BYTES;
         while (actions.size() < Batch.TARGET_ROW_COUNT
@@ -53,6 +60,11 @@ record CommitReader(KernelFileSystem fileSystem) implements JsonHandler {
             Map<String, Object> action = LogJson.readNextObject(parser, name -> schema.indexOf(name) >= 0);
             if (action == null) {
                 break;
+            }
+            for (Object content : action.values()) {
+                if (content instanceof Map<?, ?> fields && fields.get("path") instanceof String path) {
+                    heapListener.accept(FILE_KEY_BYTES + 2L * path.length());
+                }
             }
             actions.add(action);
         }

@@ -23,11 +23,17 @@ import io.delta.kernel.types.DataType;
 import io.delta.kernel.types.StructType;
 import java.util.Collections;
 import java.util.concurrent.CancellationException;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** The services that Kernel needs to list a table's files. It gets no filter, so it evaluates only literals. */
-public record KernelEngine(KernelFileSystem fileSystem) implements Engine, ExpressionHandler {
+/**
+ * The services that Kernel needs to list a table's files. It gets no filter, so it evaluates only literals.
+ *
+ * @param heapListener see {@link CommitReader}
+ */
+public record KernelEngine(KernelFileSystem fileSystem, LongConsumer heapListener)
+        implements Engine, ExpressionHandler {
     /** Runs {@code call} for the table at {@code location}, and converts Kernel's exceptions to named errors. */
     public static <T> T translateErrors(String location, Supplier<T> call) {
         try {
@@ -57,7 +63,7 @@ public record KernelEngine(KernelFileSystem fileSystem) implements Engine, Expre
 
     @Override
     public JsonHandler getJsonHandler() {
-        return new CommitReader(fileSystem);
+        return new CommitReader(fileSystem, heapListener);
     }
 
     @Override

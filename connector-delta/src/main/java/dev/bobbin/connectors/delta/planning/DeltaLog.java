@@ -66,14 +66,15 @@ public record DeltaLog(FileStorage storage, String location, List<FileEntry> log
     Version readVersion(@Nullable TableVersion version) {
         Map<String, Instant> fileTimes =
                 version instanceof TableVersion.AsOf ? storage.listAllFiles(location + "/" + DIRECTORY_NAME) : Map.of();
-        KernelEngine engine = new KernelEngine(new KernelFileSystem(storage, location, logFiles, fileTimes));
+        KernelEngine engine = new KernelEngine(new KernelFileSystem(storage, location, logFiles, fileTimes), _ -> {});
         return KernelEngine.translateErrors(location, () -> {
             Snapshot snapshot = loadSnapshot(engine, version, fileTimes);
             DeltaSchema schema = DeltaSchema.create(location, snapshot, computeCommitStamp(snapshot.getVersion()));
             return new Version(
                     schema,
                     describeTable(snapshot, schema),
-                    () -> KernelEngine.translateErrors(location, () -> readFiles(engine, snapshot, schema)));
+                    () -> KernelEngine.translateErrors(
+                            location, () -> readFiles(engine.fileSystem(), snapshot, schema)));
         });
     }
 
@@ -159,11 +160,13 @@ public record DeltaLog(FileStorage storage, String location, List<FileEntry> log
                 properties);
     }
 
-    private List<LoggedFile> readFiles(KernelEngine engine, Snapshot snapshot, DeltaSchema schema) {
+    private List<LoggedFile> readFiles(KernelFileSystem fileSystem, Snapshot snapshot, DeltaSchema schema) {
         List<LoggedFile> files = new ArrayList<>();
         ScanImpl scan = (ScanImpl) snapshot.getScanBuilder().build();
         try (FooterReservation reservation = new FooterReservation();
-                CloseableIterator<Row> rows = Utils.intoRows(scan.getScanFiles(engine, true))) {
+                CloseableIterator<Row> rows = Utils.intoRows(scan.getScanFiles(
+                        new KernelEngine(fileSystem, sizeBytes -> reservation.reserveBytes(sizeBytes, location)),
+                        true))) {
             while (rows.hasNext()) {
                 files.add(LoggedFile.create(
                         schema, new AddFile(rows.next().getStruct(InternalScanFileUtils.ADD_FILE_ORDINAL))));

@@ -46,7 +46,7 @@ class CommitReaderTest {
         LocalStorage storage = new LocalStorage();
         KernelFileSystem fileSystem = new KernelFileSystem(
                 storage, directory.toString(), List.of(storage.describeFile(file.toString())), Map.of());
-        return new CommitReader(fileSystem)
+        return new CommitReader(fileSystem, _ -> {})
                 .readJsonFiles(
                         fileSystem.listFrom(KernelFileSystem.ROOT),
                         new StructType().add("stats", StringType.STRING),
