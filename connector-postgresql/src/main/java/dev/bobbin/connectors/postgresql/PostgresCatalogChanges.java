@@ -22,7 +22,7 @@ final class PostgresCatalogChanges {
 
     /**
      * The transaction holds a lock on each relation that it has read. Rows of the catalog tables are the snapshot's, while the functions describe
-     * the current catalog. No function describes inheritance, columns, enum labels, or a view's query, so {@code replaced} finds the snapshot's rows that a
+     * the current catalog. No function describes inheritance, columns, enum labels, foreign options, or a view's query, so {@code replaced} finds the snapshot's rows that a
      * later transaction has updated or deleted; a new child's columns are among them.
      */
     private static final String CHANGED_RELATIONS = """
@@ -37,6 +37,7 @@ final class PostgresCatalogChanges {
                 UNION ALL SELECT relation, pg_enum.xmax FROM present JOIN pg_catalog.pg_attribute ON attrelid = relation
                 JOIN pg_catalog.pg_type t ON t.oid = atttypid JOIN pg_catalog.pg_enum ON enumtypid IN (t.oid, typelem, typbasetype)
                 UNION ALL SELECT relation, pg_inherits.xmax FROM present JOIN pg_catalog.pg_inherits ON inhparent = relation
+                UNION ALL SELECT relation, pg_foreign_table.xmax FROM present JOIN pg_catalog.pg_foreign_table ON ftrelid = relation
                 UNION ALL SELECT relation, pg_rewrite.xmax FROM present JOIN pg_catalog.pg_rewrite ON ev_class = relation),
             replaced AS (SELECT relation FROM definitions WHERE %s)
             SELECT array_to_string(object_names, '.'),

@@ -54,7 +54,7 @@ final class PostgresSnapshotReader implements SnapshotReader {
         Pushdown.Member member = members.get(cursors.size());
         PostgresCursor cursor = new PostgresCursor(connection, member, database.getFetchBytes());
         changes.checkNoChange(connection);
-        checkColumns(connection, decodeRelation(member));
+        checkRelation(connection, member);
         cursors.add(cursor);
     }
 
@@ -122,15 +122,24 @@ final class PostgresSnapshotReader implements SnapshotReader {
         }
     }
 
-    private void checkColumns(Connection connection, PostgresRelation planned) throws SQLException {
-        if (!new PostgresMetadata(connection, types)
+    private void checkRelation(Connection connection, Pushdown.Member member) throws SQLException {
+        PostgresRelation planned = decodeRelation(member);
+        PostgresRelation current = new PostgresMetadata(connection, types)
                 .describeTable(planned.sqlName())
-                .relation()
-                .columns()
-                .containsAll(planned.columns())) {
+                .relation();
+        if (!current.columns().containsAll(planned.columns())) {
             throw new BobbinException(
                     ConnectorErrorCode.JDBC_NON_TRANSIENT_ERROR,
                     "The columns of %s changed after the query was planned".formatted(planned.sqlName()));
+        }
+        // Planning would have pushed down less, or with a fence between the filters.
+        if (!member.table().pushdowns().isEmpty()
+                && ((current.readsForeignTable() && !planned.readsForeignTable())
+                        || (current.computesColumns() && !planned.computesColumns()))) {
+            throw new BobbinException(
+                    ConnectorErrorCode.JDBC_NON_TRANSIENT_ERROR,
+                    "%s became a view or began to read a foreign table after the query was planned; repeat the query"
+                            .formatted(planned.sqlName()));
         }
     }
 

@@ -508,20 +508,59 @@ class PostgresCatalogIT {
                 .isEqualTo(executeQuery("VALUES '10.0.0.1', NULL"));
     }
 
+    /** The server {@code remote} is this database itself. */
+    private static void createForeignServer() {
+        executeInPostgres("""
+                CREATE EXTENSION IF NOT EXISTS postgres_fdw;
+                CREATE SERVER IF NOT EXISTS remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'postgres');
+                CREATE USER MAPPING IF NOT EXISTS FOR bobbin SERVER remote OPTIONS (user 'bobbin')""".formatted(URI.create(postgres.getUrl().substring("jdbc:".length()))
+                .getPort()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE FOREIGN TABLE moved_child () INHERITS (moved) SERVER remote OPTIONS (table_name 'moved_rows')",
+                "DROP TABLE moved; CREATE VIEW moved AS SELECT name COLLATE \"default\" FROM moved_rows"
+            })
+    void aTableThatGetsAForeignChildOrBecomesAViewAfterPlanningFailsOnlyTheQueriesWithPushdowns(String replacement) {
+        createForeignServer();
+        executeInPostgres("""
+                DROP TABLE IF EXISTS moved_rows CASCADE; DROP TABLE IF EXISTS moved CASCADE;
+                CREATE TABLE moved (name text); CREATE TABLE moved_rows (name text COLLATE folded); INSERT INTO moved_rows VALUES ('ann'), ('ANN')""");
+        Planner planner = new Planner(loadCatalogs(Map.of()));
+        Session session = Session.of("test", "pg", "public", 0);
+        PlannedStatement.Query filtered =
+                (PlannedStatement.Query) planner.plan("SELECT name FROM moved WHERE name = 'ann'", session);
+        PlannedStatement.Query whole = (PlannedStatement.Query) planner.plan("TABLE moved", session);
+        executeInPostgres(replacement);
+        assertThatThrownBy(() -> bobbin.execute(filtered, session)).hasMessageContaining("after the query was planned");
+        assertThat(bobbin.execute(whole, session).rows()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            relinked | ALTER FOREIGN TABLE relinked OPTIONS (SET table_name 'relinked_2')
+            redefined | DROP FOREIGN TABLE redefined; CREATE FOREIGN TABLE redefined (n int) SERVER remote OPTIONS (table_name 'redefined_2')
+            """)
+    void aChangeOfAForeignTableAfterTheSnapshotFailsOnlyThatAttempt(String table, String change) {
+        createForeignServer();
+        aChangeOfTheCatalogAfterTheSnapshotFailsOnlyThatAttempt(table, """
+                TABLE %1$s_1 AS SELECT 1 n; CREATE TABLE %1$s_2 AS SELECT 2 n;
+                CREATE FOREIGN TABLE %1$s (n int) SERVER remote OPTIONS (table_name '%1$s_1')""".formatted(table), change);
+    }
+
     @Test
     void comparesTheTextOfAForeignTableByItsBytes() {
+        createForeignServer();
         executeInPostgres("""
-                CREATE EXTENSION postgres_fdw;
-                CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'postgres');
-                CREATE USER MAPPING FOR bobbin SERVER remote OPTIONS (user 'bobbin');
                 CREATE TABLE names (name text COLLATE folded); INSERT INTO names VALUES ('ann'), ('ANN');
                 CREATE TABLE all_names (name text); CREATE VIEW name_view AS TABLE all_names;
                 CREATE FUNCTION list_names() RETURNS TABLE (name text) LANGUAGE sql STABLE AS 'TABLE all_names';
                 CREATE VIEW function_view AS SELECT * FROM list_names();
                 CREATE TABLE years (year int) PARTITION BY LIST (year); CREATE TABLE local_year PARTITION OF years FOR VALUES IN (2);
                 CREATE FOREIGN TABLE absent_year PARTITION OF years FOR VALUES IN (1) SERVER remote;
-                CREATE FOREIGN TABLE remote_names () INHERITS (all_names) SERVER remote OPTIONS (table_name 'names')""".formatted(URI.create(postgres.getUrl().substring("jdbc:".length()))
-                .getPort()));
+                CREATE FOREIGN TABLE remote_names () INHERITS (all_names) SERVER remote OPTIONS (table_name 'names')""");
         assertThat(executeQuery("SELECT year FROM years WHERE year = 2")).isEmpty();
         for (String table : List.of("remote_names", "name_view", "function_view")) {
             assertThat(executeQuery("SELECT name FROM %s WHERE name = 'ann'".formatted(table)))
