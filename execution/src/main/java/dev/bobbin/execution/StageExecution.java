@@ -20,6 +20,7 @@ import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.plan.stage.TaskInputs;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class StageExecution implements AutoCloseable {
     private final Fragment fragment;
     private final SharedValue<Batch> rangeBounds = new SharedValue<>();
     private final SharedValue<WindowRangePartitioner.Layout> windowLayout = new SharedValue<>();
+    private final AtomicLong sharedBytes = new AtomicLong();
     /** Created by the first task, because that recurses over the plan and only task threads have large stacks. */
     private volatile @Nullable Supplier<SharedInputs> sharedInputs;
 
@@ -36,6 +38,7 @@ public final class StageExecution implements AutoCloseable {
         this.fragment = fragment;
         sharedInputs = Suppliers.memoize(() -> new SharedInputs(
                 fragment,
+                sharedBytes::addAndGet,
                 (plan, inputs, piece, shared) ->
                         new OperatorTree(inputs, piece, shared, 0, 1, _ -> {}).openRoot(plan, true)));
     }
@@ -73,6 +76,11 @@ public final class StageExecution implements AutoCloseable {
                 root.close();
             }
         };
+    }
+
+    /** Returns the size of what the tasks have built of the shared inputs. */
+    public long getSharedBytes() {
+        return sharedBytes.get();
     }
 
     /** Returns the partitioner of a hash or range output. For a range output it may wait for the sample. */

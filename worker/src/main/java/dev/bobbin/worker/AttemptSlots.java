@@ -212,9 +212,18 @@ final class AttemptSlots {
                                 < threadCount);
     }
 
+    /** Frees the shared inputs that no attempt uses. */
+    void unloadIdleStages() {
+        loadedStages.forEach(WorkerStage::unloadIfIdle);
+    }
+
     private boolean reserveSharedMemory(WorkerStage stage) {
+        // Stages with a negligible or low estimate can have outgrown the pool since their admission.
+        if (loadedStages.stream().mapToLong(WorkerStage::getLoadedSharedBytes).sum() > sharedPoolBytes) {
+            loadedStages.stream().filter(loaded -> !loaded.equals(stage)).forEach(WorkerStage::unloadIfIdle);
+        }
         if (!stage.isLoaded() && !fitsPool(stage)) {
-            loadedStages.forEach(WorkerStage::unloadIfIdle);
+            unloadIdleStages();
             if (!fitsPool(stage)) {
                 return false;
             }

@@ -108,6 +108,7 @@ final class HeapMonitor implements HeapGuard.Subject, AutoCloseable {
     @Override
     public void reclaimMemory() {
         SlabPool.discardIdleSlabs();
+        worker.unloadIdleStages();
         collectGarbage();
     }
 

@@ -209,6 +209,10 @@ final class Worker {
         return slots.listRunning();
     }
 
+    synchronized void unloadIdleStages() {
+        slots.unloadIdleStages();
+    }
+
     synchronized int getAttemptCount() {
         return attempts.size();
     }

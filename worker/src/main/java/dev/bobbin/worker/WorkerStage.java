@@ -43,6 +43,9 @@ final class WorkerStage {
     @GuardedBy("this")
     private int runningCount;
 
+    @GuardedBy("this")
+    private long unloadedSharedBytes;
+
     private final AtomicReference<CompletableFuture<Void>> winnerReplaced =
             new AtomicReference<>(new CompletableFuture<>());
 
@@ -112,8 +115,13 @@ final class WorkerStage {
         return fragment.maxArrayBytes();
     }
 
-    long getEstimatedSharedBytes() {
-        return fragment.estimatedSharedBytes();
+    /** Returns the planner's estimate, or the size that the shared inputs have had on this worker if that is more. */
+    synchronized long getEstimatedSharedBytes() {
+        return Math.max(fragment.estimatedSharedBytes(), Math.max(unloadedSharedBytes, getLoadedSharedBytes()));
+    }
+
+    synchronized long getLoadedSharedBytes() {
+        return execution == null ? 0 : execution.getSharedBytes();
     }
 
     synchronized boolean isLoaded() {
@@ -157,6 +165,7 @@ final class WorkerStage {
     /** Frees the shared inputs unless an attempt uses them. A later attempt computes them again. */
     synchronized void unloadIfIdle() {
         if (runningCount == 0 && execution != null) {
+            unloadedSharedBytes = Math.max(unloadedSharedBytes, execution.getSharedBytes());
             execution.close();
             execution = null;
         }

@@ -39,10 +39,12 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
+import dev.bobbin.plan.node.SharedRead;
 import dev.bobbin.plan.node.Union;
 import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.Fragment;
+import dev.bobbin.plan.stage.SharedInput;
 import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.rpc.NodeAddress;
@@ -63,6 +65,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -210,6 +213,38 @@ class WorkerTest {
                 .filteredOn(AttemptFailed.class::isInstance)
                 .extracting(report -> ((AttemptFailed) report).failure().name())
                 .containsExactly(expectedErrorName);
+    }
+
+    @Test
+    void idleSharedInputsAreFreedOnceTheirRealSizeExceedsThePool() {
+        startWorker(0, 12_000);
+        WorkerStage first = runStageWithSharedInput(0);
+        WorkerStage second = runStageWithSharedInput(1);
+        assertThat(List.of(first, second)).allMatch(WorkerStage::isLoaded);
+
+        WorkerStage third = runStageWithSharedInput(2);
+
+        assertThat(List.of(first, second, third))
+                .extracting(WorkerStage::isLoaded)
+                .containsExactly(false, false, true);
+    }
+
+    @Test
+    void stageWhoseSharedInputExceededItsEstimateWaitsForThePool() {
+        startWorker(0, 12_000);
+        WorkerStage first = runStageWithSharedInput(0);
+        worker.unloadIdleStages();
+        assertThat(first.isLoaded()).isFalse();
+        var _ = runStageWithSharedInput(1);
+        startAttempt(1, 1, Map.of());
+
+        AttemptId waiting = startAttempt(0, 1, Map.of(), true);
+
+        assertThat(worker.listRunningAttempts()).hasSize(1);
+        assertThat(runAttempts())
+                .isInstanceOfSatisfying(
+                        AttemptSucceeded.class,
+                        result -> assertThat(result.attemptId()).isEqualTo(waiting));
     }
 
     @Test
@@ -467,13 +502,31 @@ class WorkerTest {
 
     private void defineStage(
             QueryId queryId, int stageId, PlanNode root, StageOutput output, Map<Integer, List<SavedObject>> inputs) {
-        byte[] fragment = RecordCodec.encode(new Fragment(root, List.of(), output, 1 << 24));
+        defineStage(queryId, stageId, new Fragment(root, List.of(), output, 1 << 24), inputs);
+    }
+
+    /** Runs one task of a new stage, whose shared input has 8,000 bytes of values and an estimate of 0. */
+    private WorkerStage runStageWithSharedInput(int stageId) {
+        Values rows = new Values(TYPES, Collections.nCopies(1000, ONE_ROW.rows().getFirst()));
+        SharedInput input = new SharedInput(0, rows, List.of(new TaskInputs(Map.of(), Map.of(), 0)), 1 << 20);
+        defineStage(
+                QUERY_ID,
+                stageId,
+                new Fragment(new SharedRead(0, TYPES), List.of(input), new StageOutput.Single(), 1 << 24, 0, 1 << 24),
+                Map.of());
+        startAttempt(stageId, 0, Map.of());
+        WorkerStage stage = worker.listRunningAttempts().getFirst().getStage();
+        assertThat(runAttempts()).isInstanceOf(AttemptSucceeded.class);
+        return stage;
+    }
+
+    private void defineStage(QueryId queryId, int stageId, Fragment fragment, Map<Integer, List<SavedObject>> inputs) {
         send(new DefineStage(
                 1,
                 queryId,
                 stageId,
                 RecordCodec.encode(new StageDescriptor(
-                        fragment,
+                        RecordCodec.encode(fragment),
                         Session.of("test", null, null, 0),
                         Maps.transformValues(inputs, SavedObjectColumns::of),
                         inlineCopies))));

@@ -12,6 +12,7 @@ import dev.bobbin.plan.stage.SharedInput;
 import dev.bobbin.plan.stage.TaskInputs;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** The shared inputs of one stage on one worker. It is thread-safe. */
 public final class SharedInputs {
@@ -23,9 +24,12 @@ public final class SharedInputs {
     private final Fragment fragment;
 
     private final PieceOpener opener;
+    private final LongConsumer memoryListener;
     private final List<SharedRows> inputs;
 
-    public SharedInputs(Fragment fragment, PieceOpener opener) {
+    /** @param memoryListener gets each change of the inputs' total size in bytes */
+    public SharedInputs(Fragment fragment, LongConsumer memoryListener, PieceOpener opener) {
+        this.memoryListener = memoryListener;
         this.fragment = fragment;
 
         this.opener = opener;
@@ -37,6 +41,10 @@ public final class SharedInputs {
 
     public SharedRows get(int sharedInputId) {
         return inputs.get(sharedInputId);
+    }
+
+    void reportMemory(long deltaBytes) {
+        memoryListener.accept(deltaBytes);
     }
 
     /** Runs one piece on the thread of {@code task}, with a memory limit and a random seed that do not depend on that task. */

@@ -161,6 +161,7 @@ public final class SharedRows {
 
     /** Accounts for {@code sizeBytes} more, which may be negative, and fails the task if the input exceeds its limit. */
     private void addMemory(long sizeBytes) {
+        owner.reportMemory(sizeBytes);
         checkSize(usedBytes.addAndGet(sizeBytes));
     }
 
