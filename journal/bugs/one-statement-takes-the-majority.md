@@ -41,3 +41,12 @@
   the fix, the commit stopped two coordinators. It also kills a leader whose valid planning holds four fifths of the heap. `HeapFailoverIT` requires exactly one restart where only the job gets the error.
   `OutOfMemoryHandlerTest` has the rules, and
   `RaftLogTest.memberThatRestartsItsJvmNeedsOnlyAMajorityUnlessItsDiskIsOld` the watermark.
+- **Each test without its fix:**
+
+  | Test | Build | Result |
+  |---|---|---|
+  | `largeArrayStopsNoCoordinator`, both cases | With `-XX:+ExitOnOutOfMemoryError`, as in 0.4.0 | No outcome within 180 s |
+  | `planningThatExhaustsTheHeapLeavesAllCoordinators`, all three cases | Before the restart | No coordinator restarted within 120 s |
+  | `planningSurvivesTheKillOfALeaderWhoseHeapIsNearlyFull` | The same | The valid statement failed |
+  | `clusterThatLacksAStandbyRegainsItsLeader`, and `RaftLogTest`'s case of an intact disk | The watermark is ignored | No outcome within 180 s; no leader within 60 s |
+  | `RaftLogTest`'s case of an old disk | Every disk passes the watermark | The member with the old disk took part in Raft |

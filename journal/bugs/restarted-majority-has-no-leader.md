@@ -15,4 +15,5 @@
   voters, which puts their syncs into every entry and every vote, and stops the log without a majority of them.
 - **Cost:** None.
 - **Test:** `RaftLogTest.majorityElectsALeaderAfterTwoMembersStopAndOneReturns` is the first run, and an expected failure.
-  `memberWithOldOrEmptyDiskElectsNoLeaderThatLacksACommittedEntry` is the second.
+  `memberWithOldOrEmptyDiskElectsNoLeaderThatLacksACommittedEntry` is the second. `membersElectALeaderAfterTwoReturnWithEmptyDisks` is an expected failure too:
+  the two may have been the majority that committed an entry, so the third cannot prove that it is complete.

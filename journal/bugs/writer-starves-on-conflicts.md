@@ -14,4 +14,5 @@
 - **Why the rest stays open:** A commit with a permit may be in flight, so nothing can stop it. Another engine takes no lock that a catalog could refuse it,
   and a serializable statement must fail after its commit. A priority as long as any statement would hold the other commits beyond `query.commit-timeout`, and
   so fail every other writer instead of one.
+- **A refuted lead:** Ten refused permits do not fail a write. A refusal counts as a failed call, but its error is retryable. This was read in the code, and not run.
 - **Test:** `CommitPriorityTest`, with an expected failure for each of the three open cases.
