@@ -9,6 +9,7 @@ import dev.bobbin.functions.signature.FunctionKind;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
 import dev.bobbin.planner.analyzed.AnalyzedNode.JoinKind;
@@ -20,12 +21,15 @@ import dev.bobbin.planner.logical.Columns;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the conditions of a rule or a view that can show more because another table is filtered or masked for the user, as when they read a
@@ -34,6 +38,10 @@ import java.util.function.Predicate;
 final class ExclusionFinder {
     private static final String DEVIATION = "excludes rows by a table that has a row filter or a mask for the user";
     private static final Set<String> RANKING_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
+    private static final Set<String> ROUNDING_FUNCTIONS = Set.of("round", "floor", "ceil", "ceiling", "truncate");
+
+    /** Their result stays the same or becomes null if an argument becomes null. */
+    private static final Set<String> THREE_VALUED_OPERATORS = Set.of(Operators.AND, Operators.OR, Operators.IN);
 
     /** These calls have their own check, or show no more of one argument if another one loses rows. */
     private static final Set<String> SAFE_MASK_CALLS =
@@ -93,6 +101,9 @@ final class ExclusionFinder {
     private final RowUses rowUses;
     private final Map<Integer, Effect> effects = new HashMap<>();
     private final IdentityHashMap<Expression, Effect> effectsByCall = new IdentityHashMap<>();
+
+    /** The pairs of values that a full join has equated, which {@code USING} merges by a COALESCE. */
+    private final Set<Set<Expression>> fullJoinKeys = new HashSet<>();
 
     /** Has whether each visited node can lack rows. */
     private final IdentityHashMap<AnalyzedNode, Boolean> visitedNodes = new IdentityHashMap<>();
@@ -178,6 +189,9 @@ final class ExclusionFinder {
                 if ((join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL) && (leftLacksRows || lacksPairs)) {
                     addPadding(join.left().outputs());
                 }
+                if (join.kind() == JoinKind.FULL) {
+                    addFullJoinKeys(join.condition());
+                }
                 yield leftLacksRows || rightLacksRows || lacksPairs;
             }
             case AnalyzedNode.LateralJoin join -> {
@@ -240,8 +254,9 @@ final class ExclusionFinder {
                 yield lacksRows;
             }
             case AnalyzedNode.Sort sort -> {
-                boolean lacksRows = visitNode(sort.input());
-                if (lacksRows && choosesRowsForOthers(sort)) {
+                AnalyzedNode.Sort topN = convertTiesToLimit(sort);
+                boolean lacksRows = visitNode(topN.input());
+                if (lacksRows && choosesRowsForOthers(sort, topN.limit())) {
                     addEffect(sort.outputs(), Effect.CHOSEN);
                     addEffect(List.of(sort.keys().getFirst().symbol()), Effect.SORT_KEY);
                 }
@@ -252,12 +267,36 @@ final class ExclusionFinder {
         };
     }
 
+    private void addFullJoinKeys(Expression condition) {
+        for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+            if (conjunct instanceof Call call && call.name().equals(Operators.EQUAL)) {
+                fullJoinKeys.add(Set.copyOf(call.arguments()));
+            }
+        }
+    }
+
+    /**
+     * Returns the top-N that corresponds to a {@code FETCH FIRST ... WITH TIES}, which is a bound on a rank directly below {@code sort}, or else
+     * {@code sort}. Keys that change for the user could make every row a tie.
+     */
+    private AnalyzedNode.Sort convertTiesToLimit(AnalyzedNode.Sort sort) {
+        if (sort.limit() == null
+                && sort.input() instanceof AnalyzedNode.Filter(AnalyzedNode.Window window, Call bound)
+                && bound.arguments().getLast() instanceof Expression.Literal literal
+                && literal.value() instanceof Value.LongValue(long count)) {
+            visitNode(window.input());
+            if (sort.keys().stream().allMatch(key -> findEffect(key.symbol()) == Effect.NONE)) {
+                return new AnalyzedNode.Sort(window.input(), sort.keys(), sort.offset(), count - sort.offset());
+            }
+        }
+        return sort;
+    }
+
     /**
      * Returns whether {@code sort} is a top-N whose values can decide about other rows, as the latest status does. Otherwise a condition
      * above it tests each row's own values, which are the same for every user.
      */
-    private boolean choosesRowsForOthers(AnalyzedNode.Sort sort) {
-        Long limit = sort.limit();
+    private boolean choosesRowsForOthers(AnalyzedNode.Sort sort, @Nullable Long limit) {
         return !sort.keys().isEmpty()
                 && limit != null
                 && (rowUses.isTest(sort)
@@ -369,8 +408,17 @@ final class ExclusionFinder {
         List<Expression> arguments = call.arguments();
         List<Effect> operands = arguments.stream().map(this::findEffect).toList();
         Effect combined = operands.stream().reduce(Effect.NONE, Effect::combine);
-        if (combined == Effect.NONE || (combined == Effect.LOST && FunctionRegistry.isNullPropagating(call.name()))) {
+        if (combined == Effect.NONE || (combined == Effect.LOST && propagatesLoss(call))) {
             return combined;
+        }
+        if (comparesLostFields(call)) {
+            return Effect.LOST;
+        }
+        if (isAssertion(call, Expression.FALSE)) {
+            return Effect.NARROWED;
+        }
+        if (isAssertion(call, new Expression.Literal(call.type(), Value.NULL))) {
+            return Effect.NONE;
         }
         if (call.name().equals(Operators.COALESCE)) {
             checkFallbacks(arguments.stream()
@@ -415,6 +463,8 @@ final class ExclusionFinder {
             return Effect.NARROWED;
         }
         if (call.name().equals(Operators.CAST)
+                || (ROUNDING_FUNCTIONS.contains(call.name())
+                        && combineEffects(arguments.subList(1, arguments.size())) == Effect.NONE)
                 || (call.name().equals(Operators.COALESCE)
                         && combined == Effect.TOTAL
                         && isZero(arguments.getLast()))) {
@@ -426,6 +476,32 @@ final class ExclusionFinder {
         return combined == Effect.MASKED && !isNegation && !call.name().equals(Operators.IS_NULL)
                 ? combined
                 : Effect.UNKNOWN;
+    }
+
+    private boolean propagatesLoss(Call call) {
+        return FunctionRegistry.isNullPropagating(call.name())
+                || THREE_VALUED_OPERATORS.contains(call.name())
+                || (call.name().equals(Operators.COALESCE) && fullJoinKeys.contains(Set.copyOf(call.arguments())));
+    }
+
+    private boolean comparesLostFields(Call call) {
+        return call.name().equals(Operators.EQUAL)
+                && combineEffects(call.arguments().stream()
+                                .flatMap(argument -> removeCasts(argument) instanceof Call row
+                                                && row.name().equals(Operators.ROW)
+                                        ? row.arguments().stream()
+                                        : Stream.of(argument))
+                                .toList())
+                        == Effect.LOST;
+    }
+
+    /** Returns whether {@code call} either returns {@code result} or fails, as the check of a recursion's depth does. */
+    private static boolean isAssertion(Call call, Expression result) {
+        return call.name().equals(Operators.CASE)
+                && call.arguments().size() == 3
+                && call.arguments().get(1).equals(result)
+                && call.arguments().getLast() instanceof Call failure
+                && failure.name().equals(Operators.FAIL);
     }
 
     /**
