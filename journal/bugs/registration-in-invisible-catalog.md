@@ -23,10 +23,10 @@
 - **A gap in the argument:** It assumes that a registration writes nothing, which is the choice of its engine. Between two Bobbin clusters, `register_table` or
   `add_files` in one and a purge in the other lost the files, although a fix was possible.
 - **Fix for Bobbin's own statements:** They also write their list of protected files into the directory that the other cluster has claimed (`ForeignLists`), where its
-  collector, also that of 0.4.0, already looks. A statement that is never committed removes it. `OtherClusterTest` shows it.
+  collector, also that of 0.4.0, already looks. They then cancel the owner's passes, as within a cluster. A statement that is never committed removes its list. `OtherClusterTest` shows it.
 - **Cost of that fix:** Each such commit lists `.bobbin-claims` in every directory above its files; not timed. The owner's erasure needs the deletion of the list, which
   its warning names. A local list is written only by the user who owns the claims, since a directory of root would fail the owner's own drops.
 - **Proof for the rest:** Another engine, an earlier release, a copy of a database and a cluster that may only read write nothing that the owner can read. Take two
   runs that differ only in such a registration. The owner has the same inputs in both, so it deletes in both or in neither, and `purge_garbage` must delete in the one without.
-- **Not covered, although a trace would be possible:** A cluster that runs as another user, files from several claimed directories in one statement, a claim that is
-  made after the registration, and a registration during the owner's deletion. No attempt was made for those.
+- **Not covered:** A cluster that runs as another user has no safe way to write. Before a claim exists, the only place that a later owner reads is the table's own directory, which
+  a registration promises to leave unchanged. For files from several claimed directories in one statement, no attempt was made: it needs a listing in every partition's directory.

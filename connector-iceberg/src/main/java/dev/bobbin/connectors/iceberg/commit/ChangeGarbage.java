@@ -77,6 +77,7 @@ public final class ChangeGarbage {
         if (!files.isEmpty()) {
             SnapshotChange write = (SnapshotChange) change;
             collector.protectImportedFiles(key, write.table().name(), write.directory(), files);
+            new ForeignLists(recorder).addFiles(key, files);
         }
     }
 
@@ -96,10 +97,8 @@ public final class ChangeGarbage {
         }
         if (update instanceof Update.RegisterTable registration
                 && !(change instanceof UndropTable undrop && undrop.table().isDroppedVersion())) {
-            collector.protectRegisteredFiles(key, registration);
             new ForeignLists(recorder).addTable(key, registration.originalLocation());
-        } else if (update instanceof Update.PutTable) {
-            new ForeignLists(recorder).addFiles(key, listImportedFiles(change));
+            collector.protectRegisteredFiles(key, registration);
         }
     }
 

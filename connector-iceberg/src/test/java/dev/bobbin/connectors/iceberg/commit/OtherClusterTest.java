@@ -3,14 +3,21 @@ package dev.bobbin.connectors.iceberg.commit;
 import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.deletion.RetentionClock;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.write.CommitFence;
+import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,6 +72,34 @@ class OtherClusterTest extends CatalogFixture {
         first.execute(first.prepareDrop("flat"));
 
         assertThat(dataFile).doesNotExist();
+    }
+
+    /** The owner has read the lists, and is about to delete its first file. */
+    @ParameterizedTest
+    @CsvSource({"register_table, true", "register_table, false", "add_files, true", "add_files, false"})
+    void eitherTheStatementOrTheOwnersDeletionFails(String procedure, boolean hasDeletionBegun) {
+        Write adoption = prepareAdoption(procedure);
+        first.commit(first.prepareDrop("flat"), LEADER);
+        List<CommitResult> results = new ArrayList<>();
+        CommitFence commitOnce = pauseOnce(() -> results.add(other.commit(adoption, LEADER)));
+        String file = hasDeletionBegun ? dataFile.toString() : ".bobbin-deletion-probe";
+
+        connectWith(
+                        interceptStorage(call -> {
+                            if (call.startsWith("deleteFiles") && call.contains(file)) {
+                                commitOnce.checkLeadership();
+                            }
+                        }),
+                        new RetentionClock(InstantSource.system(), Ticker.systemTicker(), Duration.ZERO),
+                        () -> {})
+                .collectGarbage();
+
+        if (hasDeletionBegun) {
+            assertThat(results).singleElement().asString().contains("whose deletion has begun");
+        } else {
+            assertThat(results).singleElement().isInstanceOf(CommitResult.Committed.class);
+            assertThat(other.readRows("u")).hasSize(4);
+        }
     }
 
     @Test
