@@ -56,6 +56,10 @@
 - **Proof for the rest:** A copy with every commit has the bytes that the original had, and the original has written nothing since. Until the original
   acts, the deleting cluster has exactly the inputs of an ordinary `DROP`. `CopiedDatabaseTest.aCopyWithTheOriginalsDatabaseIdKeepsTheOriginalsFiles`
   gives it those, with the same token, as in a clone, and stays an expected failure.
+- **The proof, checked again:** It needs an original that writes nothing between the copy and the deletion. A heartbeat or a lease of the original would only shorten that window,
+  since a stopped or paused original writes none, and `purge_garbage` deletes at once. Nor can the copy wait for its absence: the cluster without a copy would wait for itself. A value that
+  differs in the copy would help, but the token, the address and the database's ID are all the inputs that it has, and a clone of memory has them all. With a running original, only a REST
+  catalog stays unprotected for the whole retention; no attempt was made there, since a table that the original still lists equals one that another engine has registered again.
 - **Cost of receipts:** Two listings, one empty file and one deletion in each clean-up, outside the statement's time, and in a REST catalog one more
   load. A restore in place needs a new claim. Not timed.
 - **Test of receipts:** `DivergedCatalogTest`.

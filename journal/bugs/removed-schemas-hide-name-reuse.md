@@ -25,3 +25,5 @@
 - **Test:** `SchemaHistoryTest.refusesTheColumnsOfAReuseWhoseSchemasWereRemoved`, `readsALaterImportOfAReuseWhoseSchemasWereRemoved` and
   `readsMetricsByTheMappingAfterTheSchemasOfAMoveWereRemoved`. `readsAFileWithoutMetricsAfterTheSchemasOfAReuseWereRemoved` is expected to fail.
 - **Later:** The guess from sizes is deleted, and the expected failure passes. See [written-types-and-names](../written-types-and-names.md).
+- **What stays refused:** Once the metadata log has lost the schemas too, the sizes show a contradiction but not the right columns.
+  `readsTheColumnsOfAReuseWhoseSchemasAndMetadataLogWereRemoved` is expected to fail.

@@ -45,3 +45,8 @@
 - **Test:** `UnconditionalRequestTest`.
 - **Tests of what remains:** `aDelayedCreationDoesNotReviveASchemaThatAnotherEngineHasDropped` and `aLostRequestDoesNotBlockItsName` are expected to
   fail. The second has the inputs of `aDelayedCreationDoesNotReviveADroppedSchema` until the request arrives, so no client passes both.
+- **Failed attempt for views:** A replacement was sent to the library's server code with an explicit version ID instead of "the last added", so that another engine's version would take
+  that ID first. After one such replacement, the late request kept that engine's text, but still set its own properties, which include the owner. After two, it made the first of them current
+  again. `aDelayedReplacementDoesNotOverwriteTheViewOfAnotherEngine` is expected to fail.
+- **Proof for schemas:** The request has only a name and properties. After another engine has created and dropped the name, the server is in the state in which the request was meant to
+  succeed, so it must accept it in both. Once it is sent, no client can recall it, and other engines ask nobody but the server.

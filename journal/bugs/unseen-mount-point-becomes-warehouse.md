@@ -32,3 +32,6 @@
   (`MountTableTest.findsAMissingMountOfSystemdOrAutofs`). Direct autofs maps are not read. For a mount that only a script makes, no fix exists: the
   expected failure's input is a directory with one file, as is every ordinary one. The hidden tables stay intact below the mount, and nodes with a
   configured ID refuse to work without them.
+- **The proof, checked again:** Take two machines with the same files, on one of which a script is run later. The command has the same inputs on both, and must succeed on the other.
+  The check also lacks direct autofs maps and units outside `/etc/systemd/system`. No attempt was made for those: distributions ship units that stay unmounted, such as `tmp.mount`.
+  `MountTableTest.refusesAnUndeclaredMountPointThatHoldsAFile` is expected to fail.

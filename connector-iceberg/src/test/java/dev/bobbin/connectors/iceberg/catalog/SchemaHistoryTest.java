@@ -382,6 +382,18 @@ class SchemaHistoryTest extends SharedTableFixture {
                 .isOne();
     }
 
+    @Test
+    @ExpectedFailure("removed-schemas-hide-name-reuse")
+    void readsTheColumnsOfAReuseWhoseSchemasAndMetadataLogWereRemoved() throws IOException {
+        createTableWithMetrics(2);
+        reuseNameAsOtherEngine();
+        mergeManifestsAndExpire(true);
+        truncateMetadataLog();
+
+        assertThatCode(() -> assertThat(readValues("title")).containsExactly(Value.of("a")))
+                .doesNotThrowAnyException();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void readsAFileByTheHeaderOfItsManifestAfterTheSchemasWereRemoved(boolean isPartitioned) throws IOException {

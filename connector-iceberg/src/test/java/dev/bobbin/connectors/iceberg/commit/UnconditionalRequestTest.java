@@ -315,6 +315,25 @@ class UnconditionalRequestTest extends CatalogFixture {
 
     @Test
     @ExpectedFailure("rest-views-and-schemas")
+    void aDelayedReplacementDoesNotOverwriteTheViewOfAnotherEngine() throws Exception {
+        first.execute(prepareView("v", "SELECT 1", SaveMode.FAIL));
+        holdRequest(prepareView("v", "SELECT 'late'", SaveMode.REPLACE));
+        useCatalogAsOtherEngine(other -> {
+            org.apache.iceberg.view.View view = other.loadView(TableIdentifier.of("s", "v"));
+            view.replaceVersion()
+                    .withSchema(view.schema())
+                    .withDefaultNamespace(Namespace.of("s"))
+                    .withQuery("trino", "SELECT 'replaced'")
+                    .commit();
+        });
+
+        server.deliverHeldChange();
+
+        assertThat(second.catalog().findView("s", "v").orElseThrow().sql()).isEqualTo("SELECT 'replaced'");
+    }
+
+    @Test
+    @ExpectedFailure("rest-views-and-schemas")
     void aLostRequestDoesNotBlockItsName() {
         holdRequest(prepareSchema());
 
