@@ -641,6 +641,23 @@ class RuleMeaningTest {
             substr(region, 1, (SELECT count(*) FROM areas)) | true
             "(SELECT coalesce(max(code), '*') FROM blocked) || substr(region, 2)" | true
             upper(IF(region <= (SELECT max(code) FROM blocked), region, '***')) | true
+            substr(region, 1, IF(region IN (SELECT code FROM blocked), 1, 9)) | false
+            substr(region, IF(EXISTS (TABLE blocked), 9, 1)) | false
+            substr(region, 1, IF(NOT EXISTS (TABLE blocked), 9, 1)) | false
+            substr(region, 1, (SELECT min(least(length(code), length(invoices.region))) FROM blocked)) | false
+            (SELECT upper(min(substr(invoices.region, 1, length(code)))) FROM blocked) | false
+            (SELECT min_by(substr(invoices.region, 1, length(code)), code) FROM blocked) | false
+            (SELECT substr(invoices.region, 1, length(code)) FROM blocked ORDER BY code LIMIT 1) | false
+            format((SELECT coalesce(max(code), '%s') FROM blocked), region) | false
+            substr(region, 1, IF(EXISTS (TABLE blocked), 9, 1)) | true
+            substr(region, 1, IF(region IN (SELECT code FROM blocked), 9, 1)) | true
+            substr(region, 1, coalesce((SELECT length(code) FROM blocked), 0)) | true
+            substring(region FROM 1 FOR (SELECT max(length(code)) FROM blocked)) | true
+            (SELECT max(substr(invoices.region, 1, length(code))) FROM blocked) | true
+            (SELECT IF(count(*) > 0, invoices.region, '***') FROM blocked) | true
+            (SELECT min(code) FROM blocked WHERE code = invoices.region) | true
+            concat_ws('-', (SELECT max(code) FROM blocked), substr(region, -1)) | true
+            format('%s-%s', (SELECT max(code) FROM blocked), substr(region, -1)) | true
             IF(EXISTS (SELECT 1 FROM blocked), region, '***') | true
             IF(EXISTS (SELECT 1 FROM blocked), region, substr(region, 2)) | true
             IF(EXISTS (SELECT 1 FROM areas), NULL, region) | true
@@ -653,7 +670,7 @@ class RuleMeaningTest {
         if (isApplied) {
             assertThat(error).isNull();
         } else {
-            assertThat(error).hasMessageContaining("excludes rows");
+            assertThat(error).hasMessageContaining("a table that has a row filter or a mask for the user");
         }
     }
 

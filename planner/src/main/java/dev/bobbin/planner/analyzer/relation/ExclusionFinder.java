@@ -37,15 +37,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExclusionFinder {
     private static final String DEVIATION = "excludes rows by a table that has a row filter or a mask for the user";
+    private static final String MASK_DEVIATION =
+            "computes its value with a table that has a row filter or a mask for the user. Give it a mask_environment";
     private static final Set<String> RANKING_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
     private static final Set<String> ROUNDING_FUNCTIONS = Set.of("round", "floor", "ceil", "ceiling", "truncate");
 
     /** Their result stays the same or becomes null if an argument becomes null. */
     private static final Set<String> THREE_VALUED_OPERATORS = Set.of(Operators.AND, Operators.OR, Operators.IN);
-
-    /** These calls have their own check, or show no more of one argument if another one loses rows. */
-    private static final Set<String> SAFE_MASK_CALLS =
-            Set.of(Operators.CASE, Operators.COALESCE, Operators.ROW, "concat", "array_intersect");
 
     /** How a value differs from the one that a user without rules gets. Each but the first can also become null. */
     private enum Effect {
@@ -160,6 +158,9 @@ final class ExclusionFinder {
         if (lacksRows == null) {
             lacksRows = defineOutputs(node) || inputs.isFilteredRelation(node);
             inputs.listMaskedColumns(node).forEach(column -> effects.put(column.index(), Effect.MASKED));
+            if (checksMask && node.outputs().stream().anyMatch(this::choosesHiddenValue)) {
+                inputs.addDeviation(MASK_DEVIATION);
+            }
             visitedNodes.put(node, lacksRows);
         }
         return lacksRows;
@@ -425,7 +426,9 @@ final class ExclusionFinder {
                     .dropWhile(argument -> findEffect(argument) == Effect.NONE)
                     .toList());
         }
-        hasExclusion |= checksMask && altersHiddenValue(call);
+        if (checksMask && altersHiddenValue(call)) {
+            inputs.addDeviation(MASK_DEVIATION);
+        }
         Effect first = operands.getFirst();
         Effect last = operands.getLast();
         boolean isNarrowed = switch (call.name()) {
@@ -519,13 +522,46 @@ final class ExclusionFinder {
 
     /** Returns whether a lookup that changes, instead of becoming null, decides how much of a hidden value {@code call} keeps, as a length or a factor does. */
     private boolean altersHiddenValue(Call call) {
-        return call.type() != SimpleType.BOOLEAN
-                && !SAFE_MASK_CALLS.contains(call.name())
-                && lineage.readsHiddenColumn(call)
-                && call.arguments().stream()
+        List<Expression> arguments = call.arguments();
+        List<Expression> decidingArguments = switch (call.name()) {
+            // These have their own check, or show no more of one argument if another one loses rows.
+            case Operators.CASE, Operators.COALESCE, Operators.ROW, "concat", "concat_ws", "array_intersect" ->
+                List.of();
+            case "format" -> arguments.subList(0, 1);
+            case "substr", "substring" ->
+                arguments.size() == 3 && canOnlyDecrease(arguments.getLast()) ? arguments.subList(0, 2) : arguments;
+            default -> arguments;
+        };
+        return lineage.showsHiddenColumn(call)
+                && decidingArguments.stream()
                         .anyMatch(argument -> findEffect(argument) != Effect.NONE
                                 && findEffect(argument) != Effect.LOST
-                                && !lineage.readsHiddenColumn(argument));
+                                && !lineage.showsHiddenColumn(argument));
+    }
+
+    /** Returns whether {@code length} is null or no higher for the user, unless it is negative. */
+    private boolean canOnlyDecrease(Expression length) {
+        if (removeCasts(length) instanceof Call call) {
+            List<Expression> arguments = call.arguments();
+            if (call.name().equals(Operators.COALESCE) && arguments.size() == 2 && isZero(arguments.getLast())) {
+                return canOnlyDecrease(arguments.getFirst());
+            }
+            if (call.name().equals(Operators.CASE)
+                    && arguments.size() == 3
+                    && removeCasts(arguments.get(1)) instanceof Expression.Literal(var _, Value.LongValue(long granted))
+                    && removeCasts(arguments.get(2))
+                            instanceof Expression.Literal(var _, Value.LongValue(long fallback))) {
+                return findEffect(arguments.getFirst()).isSafeCondition() && granted >= fallback;
+            }
+        }
+        return Set.of(Effect.LOST, Effect.MAXIMUM, Effect.TOTAL).contains(findEffect(length));
+    }
+
+    /** Returns whether {@code symbol} is one of several forms of a hidden value, such as the shortest, which the user's rows choose. */
+    private boolean choosesHiddenValue(ColumnReference symbol) {
+        return findEffect(symbol).isChosen()
+                && findEffect(symbol) != Effect.MAXIMUM
+                && lineage.showsHiddenColumn(symbol);
     }
 
     private static boolean isNarrowedOrder(Effect lower, Effect upper) {

@@ -1,6 +1,7 @@
 package dev.bobbin.planner.analyzer.relation;
 
 import dev.bobbin.core.thread.ThreadControl;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Follows the symbols of a rule or a view to the table columns from which they are computed. */
 final class ValueLineage {
@@ -68,7 +70,15 @@ final class ValueLineage {
 
     /** Returns whether {@code value} is computed from a hidden column that does not merely pass on those of restricted tables. */
     boolean readsHiddenColumn(Expression value) {
-        BitSet symbols = findDependencies(List.of(value));
+        return containsHiddenColumn(findDependencies(List.of(value)));
+    }
+
+    /** Like {@link #readsHiddenColumn}, but ignores the columns that are only tested. */
+    boolean showsHiddenColumn(Expression value) {
+        return containsHiddenColumn(findDependencies(List.of(value), part -> part.type() != SimpleType.BOOLEAN));
+    }
+
+    private boolean containsHiddenColumn(BitSet symbols) {
         return symbols.intersects(hiddenColumns)
                 && (symbols.intersects(scannedColumns) || !symbols.intersects(restrictedColumns));
     }
@@ -121,11 +131,18 @@ final class ValueLineage {
 
     /** The search ends at the restricted columns, and does not enter conditions. */
     private BitSet findDependencies(Collection<? extends Expression> values) {
+        return findDependencies(values, _ -> true);
+    }
+
+    private BitSet findDependencies(Collection<? extends Expression> values, Predicate<Expression> isFollowed) {
         BitSet symbols = new BitSet();
         Deque<Expression> pending = new ArrayDeque<>(values);
         while (!pending.isEmpty()) {
             ThreadControl.yieldIfNeeded();
             Expression value = pending.pop();
+            if (!isFollowed.test(value)) {
+                continue;
+            }
             Subquery subquery = subqueries.find(value);
             if (subquery != null) {
                 pending.addAll(subquery.root().outputs());
