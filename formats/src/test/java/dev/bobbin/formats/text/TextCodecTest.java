@@ -88,6 +88,21 @@ class TextCodecTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"GZ", "BZ2", "DEFLATE", "ZST"})
+    void aChecksumPreventsOtherText(TextCodec codec) throws IOException {
+        byte[] original = compressText(codec, SHORT_TEXT);
+        for (int bit = 0; bit < original.length * Byte.SIZE; bit++) {
+            byte[] file = original.clone();
+            file[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            try {
+                assertThat(readText(codec, file)).as("bit %d", bit).isEqualTo(SHORT_TEXT);
+            } catch (BobbinException e) {
+                assertThat(e.getFailure().name()).isEqualTo("FILE_CORRUPT");
+            }
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0x1, 0x100})
     void verifiesTheChecksumOfAnLzopBlock(int flags) throws IOException {
         byte[] content = SHORT_TEXT.getBytes(UTF_8);

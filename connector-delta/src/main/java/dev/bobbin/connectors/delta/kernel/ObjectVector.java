@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.delta.kernel;
 
+import com.google.common.collect.Lists;
 import io.delta.kernel.data.ArrayValue;
 import io.delta.kernel.data.ColumnVector;
 import io.delta.kernel.data.MapValue;
@@ -9,18 +10,20 @@ import io.delta.kernel.types.MapType;
 import io.delta.kernel.types.StructField;
 import io.delta.kernel.types.StructType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A column of values as a JSON parser returns them: structs and maps are a {@link Map}, and arrays a {@link List}. */
 record ObjectVector(DataType type, List<?> values) implements ColumnVector {
+    /** Returns a view, since Kernel requests a field of the whole batch for each row. */
     static ObjectVector extractField(StructField field, List<?> structs) {
-        List<@Nullable Object> values = new ArrayList<>(structs.size());
-        for (Object struct : structs) {
-            values.add(struct == null ? null : ((Map<?, ?>) struct).get(field.getName()));
-        }
-        return new ObjectVector(field.getDataType(), values);
+        return new ObjectVector(
+                field.getDataType(),
+                Lists.<Object, @Nullable Object>transform(
+                        Collections.unmodifiableList(structs),
+                        struct -> struct == null ? null : ((Map<?, ?>) struct).get(field.getName())));
     }
 
     @Override
