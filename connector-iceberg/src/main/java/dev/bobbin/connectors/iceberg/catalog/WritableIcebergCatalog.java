@@ -70,6 +70,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ChangeHandle;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.spi.ColumnDefinition;
+import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.HiddenColumns;
 import dev.bobbin.spi.MaterializedView;
 import dev.bobbin.spi.StoredTable;
@@ -673,11 +674,23 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
             if (error.isPresent()
                     && calls.call("read its ledger", () -> metastore.get().findOutcome(key))
                             .isEmpty()
-                    && !wasDropped(write.table())) {
+                    && !wasDropped(write.table())
+                    && !tryRejectLostFiles(key, write, error.get(), fence)) {
                 throw error.get();
             }
         }
         return Optional.empty();
+    }
+
+    /** The earlier call may still be in flight, so only the ledger can reject the change. Returns whether it has an outcome. */
+    private boolean tryRejectLostFiles(String key, FileWrite write, BobbinException error, CommitFence fence) {
+        Failure failure = Failure.of(
+                StandardErrorCode.TRANSACTION_CONFLICT,
+                "The files of this change have disappeared during its commit, as in a restore of the catalog; run the statement again. "
+                        + error.getMessage());
+        return error.getFailure().hasCode(ConnectorErrorCode.FILE_MISSING)
+                && new Committer(metastore.get().forCommit(), storage, changeGarbage, reader, calls, key, write, null)
+                        .tryReject(failure, fence);
     }
 
     /** The collector also deletes the files of a dropped table's running writes. */

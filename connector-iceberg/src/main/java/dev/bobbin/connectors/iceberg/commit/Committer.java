@@ -88,6 +88,11 @@ public record Committer(
         }
     }
 
+    /** Records {@code failure} as the outcome unless the ledger has one. Returns false if it still has none. It needs a ledger. */
+    public boolean tryReject(Failure failure, CommitFence fence) {
+        return recordRejection(ChangeOutcome.ofRejection(failure), fence).isPresent();
+    }
+
     /** If the ledger refuses the rejection too, it holds only if no other call can have a swap in flight. */
     private Optional<ChangeOutcome> recordRejection(ChangeOutcome rejection, CommitFence fence) {
         var _ = calls.call(

@@ -89,9 +89,10 @@ class SharedStorageTest extends CatalogFixture {
         Files.delete(file);
         assertRejection(insert, ConnectorErrorCode.FILE_MISSING);
         if (server == null) {
-            assertRejected(
-                    () -> first.catalog().commit(insert.handle(), insert.files(), Lakehouse.LEADER),
-                    ConnectorErrorCode.FILE_MISSING);
+            assertRejection(
+                    first.catalog().commit(insert.handle(), insert.files(), Lakehouse.LEADER),
+                    StandardErrorCode.TRANSACTION_CONFLICT);
+            assertRejectionStopsADelayedCommit();
         }
 
         assertThat(first.commit(first.prepareInsert("t", createRows(4, 6)), FIRST_CALL))
@@ -107,8 +108,26 @@ class SharedStorageTest extends CatalogFixture {
         assertRejection(insert, StandardErrorCode.TABLE_NOT_FOUND);
     }
 
+    /** A restore removes a file while a deposed leader is paused after its permit. */
+    private void assertRejectionStopsADelayedCommit() {
+        Write insert = first.prepareInsert("t", createRows(4, 8));
+        String location =
+                RecordCodec.decode(insert.files().getLast(), WrittenFile.class).location();
+
+        CommitResult delayed = first.commit(insert, pauseOnce(() -> {
+            assertThat(Path.of(location).toFile().delete()).isTrue();
+            assertRejection(second.commit(insert, Lakehouse.LEADER), StandardErrorCode.TRANSACTION_CONFLICT);
+        }));
+
+        assertRejection(delayed, StandardErrorCode.TRANSACTION_CONFLICT);
+    }
+
     private void assertRejection(Write write, ErrorCode expected) {
-        assertThat(first.commit(write, FIRST_CALL))
+        assertRejection(first.commit(write, FIRST_CALL), expected);
+    }
+
+    private static void assertRejection(CommitResult result, ErrorCode expected) {
+        assertThat(result)
                 .isInstanceOfSatisfying(
                         CommitResult.Rejected.class,
                         rejected ->
