@@ -9,6 +9,6 @@
   transaction belongs to its cluster's group, and queues behind that group's statements if the cluster has a limit. The check after a claim counts the other gateways' claims, and a
   gateway releases a claim if the statement keeps waiting. Only a transaction's registration is never withdrawn.
 - **Failed attempts:** Rejected in design: queueing behind every waiting statement of the user. With a full queue, an outage of one group would then refuse statements for the others.
-- **Cost:** Only for a user with a limit and a shared store: one more read for a dispatch from the queue, and a write for one that fails. The claim of a gateway that
+- **Cost:** Only for a user with a limit and a shared store: one more read for a dispatch from the queue. With a shared store, a dispatch that fails costs one more write. The claim of a gateway that
   stops keeps one of the user's slots for 10 s in all groups. Not timed.
-- **Test:** `LimitAcrossRoutesTest`. 13 of its 16 cases failed before the fix; the other three show that a wait for one group delays no other.
+- **Test:** `LimitAcrossRoutesTest`. The cases for the limit and the order failed before the fix. `aStatementThatWaitsForItsGroupDelaysNoOtherRoute` passed before too.

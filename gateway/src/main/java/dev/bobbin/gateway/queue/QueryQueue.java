@@ -661,7 +661,7 @@ public final class QueryQueue implements AutoCloseable {
                     claimed.set(true);
                     return isStillBelowLimit(query.route());
                 }));
-        if (claimed.get() && result instanceof Deferred && sharesLimit(query.route())) {
+        if (claimed.get() && result instanceof Deferred && sharesStore) {
             store.releaseClaim(query.queryId());
         }
         return result;

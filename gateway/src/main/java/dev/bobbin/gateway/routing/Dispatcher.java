@@ -200,25 +200,26 @@ public final class Dispatcher {
     /** Like {@link #dispatch}, but to the cluster {@code clusterId}, regardless of limits and drains. */
     public DispatchResult dispatchToOwner(String clusterId, Supplier<Optional<ClientStatement>> claim)
             throws InterruptedException {
+        Cluster cluster;
+        try {
+            cluster = settings.findCluster(clusterId)
+                    .orElseThrow(() -> new BobbinException(
+                            GatewayErrorCode.CLUSTER_NOT_FOUND, "Cluster '%s' does not exist".formatted(clusterId)));
+        } catch (StoreUnavailableException e) {
+            return new DispatchResult.Deferred(requireNonNull(e.getMessage()), true);
+        }
+        DispatchResult withoutLeader = new DispatchResult.Deferred("Cluster " + clusterId + " has no leader", true);
+        // The other gateways count a claim toward its user's limit.
+        if (cluster.getLeader().findReport().isEmpty()) {
+            return withoutLeader;
+        }
         ClientStatement statement = claim.get().orElse(null);
         if (statement == null) {
             return CLAIMED_ELSEWHERE;
         }
-        Optional<HttpReply> reply;
-        try {
-            reply = registerStatement(
-                    statement.toRequest(false),
-                    statement,
-                    settings.findCluster(clusterId)
-                            .orElseThrow(() -> new BobbinException(
-                                    GatewayErrorCode.CLUSTER_NOT_FOUND,
-                                    "Cluster '%s' does not exist".formatted(clusterId))));
-        } catch (StoreUnavailableException e) {
-            return new DispatchResult.Deferred(requireNonNull(e.getMessage()), true);
-        }
-        return reply.isPresent()
-                ? new DispatchResult.Answered(reply.get())
-                : new DispatchResult.Deferred("Cluster " + clusterId + " has no leader", true);
+        return registerStatement(statement.toRequest(false), statement, cluster)
+                .<DispatchResult>map(DispatchResult.Answered::new)
+                .orElse(withoutLeader);
     }
 
     private DispatchResult dispatchToGroup(

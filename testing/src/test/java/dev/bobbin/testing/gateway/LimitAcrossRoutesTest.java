@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The limits and the queue's order for statements with different routes. Cluster c1 is in the group "default", and c2 in "other". */
@@ -89,18 +90,40 @@ class LimitAcrossRoutesTest {
         Await.until(() -> !isWaiting(client.poll(later)));
     }
 
-    /** Without the release of its claim, a statement for a cluster without a leader would keep the user's slot. */
-    @Test
-    void aFailedRegistrationKeepsNoSlot() {
+    @ParameterizedTest
+    @ValueSource(strings = {"kill_query", "resume_query"})
+    void aFailedRegistrationKeepsNoClaim(String procedure) {
+        ScriptedCluster cluster = deployment.clusters.getLast();
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        JsonNode call = client.post("CALL system.runtime.%s('q_c2')".formatted(procedure));
+        cluster.registrationListener = () -> cluster.setLeader(ScriptedCluster.NO_LEADER);
+
+        cluster.setLeader(1);
+
+        Await.until(() -> !cluster.queries.isEmpty());
+        awaitDispatchPass();
+        assertThat(database.query(
+                        "SELECT claim_expiry_millis FROM queued_query WHERE query_id = ? AND outcome_millis IS NULL",
+                        row -> row.getLong(1),
+                        getId(call)))
+                .containsExactly(0L);
+    }
+
+    /** The other gateways count every claim of a user, even a short one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"kill_query", "resume_query"})
+    void aCallThatWaitsForALeaderIsNotClaimed(String procedure) {
         deployment.clusters.getLast().setLeader(ScriptedCluster.NO_LEADER);
-        assertThat(isWaiting(Route.RESUME.post(client))).isTrue();
+        Await.until(() -> !client.getJson("/api/v1/clusters/c2").has("leader"));
+        assertThat(isWaiting(client.post("CALL system.runtime.%s('q_c2')".formatted(procedure))))
+                .isTrue();
+
         awaitDispatchPass();
 
-        Await.until(() -> database.query(
-                        "SELECT 1 FROM queued_query WHERE outcome_millis IS NULL AND claim_expiry_millis > 0",
-                        _ -> true)
-                .isEmpty());
-        assertThat(client.readLastPage(client.post("pages 1")).required("data")).hasSize(100);
+        assertThat(database.query(
+                        "SELECT 1 FROM queued_query WHERE outcome_millis IS NULL AND claim_owner IS NOT NULL",
+                        _ -> true))
+                .isEmpty();
     }
 
     @Test

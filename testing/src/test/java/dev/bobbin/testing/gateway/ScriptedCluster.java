@@ -211,7 +211,7 @@ final class ScriptedCluster implements AutoCloseable {
                 cancellationKeys.forEach(key -> queriesByCancellationKey.put(key, query));
                 cancelTombstonedQueries();
                 registrationListener.run();
-                return completedFuture(query.getStatus());
+                return callLeader(() -> completedFuture(query.getStatus()));
             });
         }
 
