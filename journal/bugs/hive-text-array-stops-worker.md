@@ -7,6 +7,8 @@
 - **Failed attempts:** None.
 - **Regression:** An independent tester of the connectors found that a row of 350 kB, with 15,000 objects that each have 2 of 151 keys, was refused on a worker
   of 1 GB. An absent field counted as a value, and a present one twice. A null field now counts as half a value, which is about its share of the heap
-  (estimated from the object sizes, not measured). `NestedValueCounterTest` shows it.
+  (estimated from the object sizes, not measured). `NestedValueCounterTest` shows it. Another tester then found that this change no longer counted the fields of a
+  null struct, so that a row of 7 MB exhausted the heap. All three decoders now count them (`TextOrderTest.countsTheFieldsOfANullStructAsNestedValues`).
+- **Not covered:** A batch is bounded by its text, so many rows that are each just below the limit can still fail their query for lack of heap.
 - **Cost:** An array of several million elements needs a worker of several GB.
 - **Test:** `HiveCatalogTest.refusesARowWithMoreNestedValuesThanTheHeapAllows`.

@@ -10,6 +10,8 @@
   changed the decision, unless the file has ordinary text in that column. The guess about daylight saving time is gone. The error of a row that an
   access rule hides is deferred like that of any unreadable value.
 - **Failed attempts:** Failing every read at the late value refused ordinary files, and so did refusing the order of every such column in advance.
+- **Regression:** An independent tester found that one late offset in a nested field was refused in a file of 4 MB, since inference read on only for an empty
+  top-level column. It now does for an empty field too (`TextOrderTest.ordersTheLateTimestampsOfANestedFieldThatHaveOneOffset`), at the cost of that search.
 - **Limits:** A split cannot count the values of the others, so one late number among markers fails, although a small file needs two. If the inspected
   rows have no value at all, a local offset fails too, and each split compares its markers and its timestamps in UTC only with each other.
 - **Cost:** Only statements that order or copy such a column pay. `max` of 2,000,000 timestamps in UTC took 0.59 to 0.67 s, and 0.45 to 0.52 s as `max(z || '')` without the

@@ -350,15 +350,17 @@ class HiveCatalogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void refusesARowWithMoreNestedValuesThanTheHeapAllows(boolean isJson) throws IOException {
+    @CsvSource({"false, ''", "false, \\N", "true, {}", "true, null"})
+    void refusesARowWithMoreNestedValuesThanTheHeapAllows(boolean isJson, String element) throws IOException {
         String type = IntStream.range(0, 1000)
                 .mapToObj(index -> "f" + index + ":int")
                 .collect(Collectors.joining(",", "items array<struct<", ">>"));
         int elementCount = Math.toIntExact(NestedValueCounter.MAX_COUNT / 500 + 1);
         Files.writeString(
                 createTable(isJson ? JSON : TEXT, type),
-                isJson ? "{\"items\": [" + "{},".repeat(elementCount) + "{}]}" : "\2".repeat(elementCount));
+                isJson
+                        ? "{\"items\": [" + (element + ",").repeat(elementCount) + "{}]}"
+                        : (element + "\2").repeat(elementCount));
         assertThatThrownBy(this::readRows).hasMessageContaining("nested values");
     }
 

@@ -334,7 +334,7 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
                                 .map(index -> toValue(column, field.type(), children.get(index)))
                                 .orElse(Value.NULL))
                         .toList();
-                counter.addFields(values);
+                counter.addFields(row.fields(), values);
                 if (unknownFields.isEmpty()) {
                     return new Value.RowValue(values);
                 }
@@ -377,7 +377,7 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
             return Streams.stream(values)
                     .map(value -> {
                         counter.addValues(1);
-                        return toValue(column, type, value);
+                        return counter.addFieldsOfNull(type, toValue(column, type, value));
                     })
                     .toList();
         }

@@ -2,6 +2,8 @@ package dev.bobbin.formats.text;
 
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
 import java.util.Collections;
 import java.util.List;
@@ -18,8 +20,19 @@ public final class NestedValueCounter {
     }
 
     /** Adds the fields of one struct. */
-    public void addFields(List<Value> fields) {
-        addHalfValues(2L * fields.size() - Collections.frequency(fields, Value.NULL));
+    public void addFields(List<RowType.Field> fields, List<Value> values) {
+        addHalfValues(2L * values.size() - Collections.frequency(values, Value.NULL));
+        for (int index = 0; index < values.size(); index++) {
+            var _ = addFieldsOfNull(fields.get(index).type(), values.get(index));
+        }
+    }
+
+    /** Returns {@code value}. If it is a null struct, this adds the nulls that a vector has for its fields. */
+    public Value addFieldsOfNull(Type type, Value value) {
+        if (type instanceof RowType row && Value.isNull(value)) {
+            addFields(row.fields(), Collections.nCopies(row.fields().size(), Value.NULL));
+        }
+        return value;
     }
 
     private void addHalfValues(long count) {

@@ -84,14 +84,11 @@ public final class TypeInference {
 
     /** Returns whether the values so far leave the type open, or whether their order as text is right. */
     public boolean needsLaterValues() {
-        return kinds.isEmpty() || mayLoseOrder();
-    }
-
-    private boolean mayLoseOrder() {
-        return notations.hasOnlyMarkers()
+        return kinds.isEmpty()
+                || notations.hasOnlyMarkers()
                 || notations.mayChangeOffset()
-                || (elements != null && elements.mayLoseOrder())
-                || fields.values().stream().anyMatch(TypeInference::mayLoseOrder);
+                || (elements != null && elements.needsLaterValues())
+                || fields.values().stream().anyMatch(TypeInference::needsLaterValues);
     }
 
     /** Adds a cell of a CSV file. */

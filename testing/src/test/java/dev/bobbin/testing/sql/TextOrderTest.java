@@ -8,12 +8,15 @@ import dev.bobbin.cli.embedded.LocalQueryRunner;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.formats.text.NestedValueCounter;
 import dev.bobbin.spi.registry.CatalogLoader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -278,6 +281,24 @@ class TextOrderTest {
         assertThat(executeQuery("SELECT count(*) FROM t WHERE ticket.due = '2024-01-01'"))
                 .isEqualTo(executeQuery("VALUES 2"));
         assertThatThrownBy(() -> executeQuery("SELECT max(ticket.due) FROM t")).hasMessageContaining("markers");
+    }
+
+    @Test
+    void ordersTheLateTimestampsOfANestedFieldThatHaveOneOffset() throws IOException {
+        String row = "{\"payment\": {\"amount\": 5, \"refunded\": %s}}\n";
+        writeFile("a.jsonl", row.formatted("null").repeat(60_000) + row.formatted("\"2024-03-01T11:00:00+09:00\""));
+        assertThat(executeQuery("SELECT max(payment.refunded) FROM t"))
+                .isEqualTo(executeQuery("VALUES '2024-03-01T11:00:00+09:00'"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"null", "{}", "{\"a\": null}"})
+    void countsTheFieldsOfANullStructAsNestedValues(String element) throws IOException {
+        String struct =
+                IntStream.range(0, 190).mapToObj("\"f%d\": 1"::formatted).collect(Collectors.joining(",", "{", "}"));
+        int elementCount = Math.toIntExact(NestedValueCounter.MAX_COUNT / 95);
+        writeFile("a.jsonl", "{\"v\": [%s{\"a\": %s}]}".formatted((element + ",").repeat(elementCount), struct));
+        assertThatThrownBy(() -> executeQuery("SELECT cardinality(v) FROM t")).hasMessageContaining("nested values");
     }
 
     @Test

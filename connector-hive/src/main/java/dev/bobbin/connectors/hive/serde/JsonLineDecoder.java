@@ -116,7 +116,7 @@ final class JsonLineDecoder implements LineDecoder {
                 }
             }
         }
-        counter.addFields(values);
+        counter.addFields(fields, values);
         return values;
     }
 
@@ -147,7 +147,7 @@ final class JsonLineDecoder implements LineDecoder {
                 List<Value> elements = new ArrayList<>();
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
                     counter.addValues(1);
-                    elements.add(readValue(parser, elementType, key));
+                    elements.add(counter.addFieldsOfNull(elementType, readValue(parser, elementType, key)));
                 }
                 yield new Value.ArrayValue(elements);
             }
@@ -158,7 +158,9 @@ final class JsonLineDecoder implements LineDecoder {
                     counter.addValues(2);
                     Value entryKey = parseScalar(map.keyType(), parser.currentName(), key);
                     parser.nextToken();
-                    entries.put(entryKey, readValue(parser, map.valueType(), key));
+                    entries.put(
+                            entryKey,
+                            counter.addFieldsOfNull(map.valueType(), readValue(parser, map.valueType(), key)));
                 }
                 yield new Value.MapValue(List.copyOf(entries.keySet()), List.copyOf(entries.values()));
             }

@@ -89,14 +89,15 @@ final class LazySimpleDecoder implements LineDecoder {
         return switch (type) {
             case ArrayType(Type elementType) ->
                 new Value.ArrayValue(splitElements(text, level).stream()
-                        .map(element -> decodeValue(elementType, element, level + 1))
+                        .map(element ->
+                                counter.addFieldsOfNull(elementType, decodeValue(elementType, element, level + 1)))
                         .toList());
             case MapType map -> decodeMap(map, text, level);
             case RowType row -> {
                 List<Value> fields = IntStream.range(0, row.fields().size())
                         .mapToObj(decodeFields(row.getFieldTypes(), text, level))
                         .toList();
-                counter.addFields(fields);
+                counter.addFields(row.fields(), fields);
                 yield new Value.RowValue(fields);
             }
             case SimpleType.VARBINARY -> decodeBinary(text);
@@ -113,7 +114,11 @@ final class LazySimpleDecoder implements LineDecoder {
             List<String> parts = splitText(entry, level + 1, 2);
             entries.putIfAbsent(
                     decodeValue(type.keyType(), parts.getFirst(), level + 2),
-                    parts.size() == 1 ? Value.NULL : decodeValue(type.valueType(), parts.getLast(), level + 2));
+                    counter.addFieldsOfNull(
+                            type.valueType(),
+                            parts.size() == 1
+                                    ? Value.NULL
+                                    : decodeValue(type.valueType(), parts.getLast(), level + 2)));
         }
         entries.remove(Value.NULL);
         return new Value.MapValue(List.copyOf(entries.keySet()), List.copyOf(entries.values()));
