@@ -66,7 +66,7 @@ public final class ClientServer implements AutoCloseable {
         routes.add("GET", CoordinatorPaths.QUERIES, guard.apply(status::listQueries));
         routes.add("GET", queryPath, guard.apply(status::getQuery));
         routes.add("DELETE", queryPath, guard.apply(status::killQuery));
-        routes.add("POST", queryPath + "/cancel", guard.apply(status::cancelQuery));
+        routes.add("POST", queryPath + CoordinatorPaths.CANCEL_SUFFIX, guard.apply(status::cancelQuery));
         routes.add("POST", queryPath + "/heartbeat", guard.apply(status::recordHeartbeat));
         routes.add("POST", CoordinatorPaths.CLIENT_HEARTBEAT, guard.apply(_ -> status.recordAllHeartbeats()));
         routes.add("PUT", drainPath, guard.apply(call -> status.setDraining(call, true)));

@@ -130,12 +130,14 @@ final class StatusEndpoints {
                         .toList()));
     }
 
-    /** Unlike a kill, this never frees a result, and reports a query that it could not stop. Like one, it frees a checkpoint. */
+    /** Unlike a kill, this never frees a result, and reports a query that it could not stop. Like one, it frees a checkpoint by default. */
     HttpReply cancelQuery(HttpCall call) throws InterruptedException {
         QueryId queryId = ServiceCalls.getAuthorizedStatus(service, call).queryId();
         QueryStatus status = ServiceCalls.await(service.cancel(
                 queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled by " + getUser(call))));
-        if (status.resumable()) {
+        if (status.resumable()
+                && call.findQueryParameter(CoordinatorPaths.KEEP_CHECKPOINT_PARAMETER)
+                        .isEmpty()) {
             // A resume that is still queued would otherwise continue the query.
             return killQuery(call);
         }

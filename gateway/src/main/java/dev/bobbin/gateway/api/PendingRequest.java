@@ -17,7 +17,6 @@ import org.eclipse.jetty.http.HttpFields;
  * @param requiredOwner empty for an administrator
  */
 record PendingRequest(QueryId queryId, String path, String requiredOwner) {
-    private static final String CANCEL_SUFFIX = "/cancel";
     private static final String HEARTBEAT_SUFFIX = "/heartbeat";
     private static final String TOMBSTONE_PREFIX = CoordinatorPaths.TOMBSTONES + "/";
 
@@ -68,7 +67,7 @@ record PendingRequest(QueryId queryId, String path, String requiredOwner) {
             return this;
         }
         String suffix = hasPagePath()
-                ? CANCEL_SUFFIX
+                ? CoordinatorPaths.CLOSE_SUFFIX
                 : path.substring(formatQueryPath(queryId).length());
         return new PendingRequest(targetId, formatQueryPath(targetId) + suffix, requiredOwner);
     }

@@ -92,7 +92,7 @@ public final class QueryApi {
         routes.addForUsers(
                 "POST",
                 "/queries/{queryId}/cancel",
-                (call, principal) -> StatementProxy.relay(canceler.cancelQuery(call.getQueryId(), null, principal)));
+                (call, principal) -> StatementProxy.relay(canceler.cancelQuery(call.getQueryId(), principal)));
     }
 
     private HttpReply searchQueries(HttpCall call, Principal principal) {

@@ -15,6 +15,7 @@ import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.OutgoingRequest;
+import dev.bobbin.http.protocol.CoordinatorPaths;
 import java.time.Duration;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpStatus;
@@ -45,15 +46,29 @@ public final class QueryCanceler {
         this.sender = sender;
     }
 
-    /** @param slug the secret in the URL of a waiting query, or null if the request names the query by its ID alone */
-    HttpReply cancelQuery(QueryId queryId, @Nullable String slug, Principal principal) throws InterruptedException {
+    /** The REST API's cancel, which also frees a checkpoint. */
+    HttpReply cancelQuery(QueryId queryId, Principal principal) throws InterruptedException {
+        return cancelQuery(queryId, null, principal, CoordinatorPaths.CANCEL_SUFFIX);
+    }
+
+    /**
+     * The client protocol's cancel, which keeps a checkpoint.
+     *
+     * @param slug the secret in the URL of a waiting query, or null if the request names the query by its ID alone
+     */
+    HttpReply closeQuery(QueryId queryId, @Nullable String slug, Principal principal) throws InterruptedException {
+        return cancelQuery(queryId, slug, principal, CoordinatorPaths.CLOSE_SUFFIX);
+    }
+
+    private HttpReply cancelQuery(QueryId queryId, @Nullable String slug, Principal principal, String pathSuffix)
+            throws InterruptedException {
         Failure failure = Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled by " + principal.user());
         return stopQuery(
                 queryId,
                 slug,
                 principal,
                 failure,
-                target -> QueryApi.createRequest("POST", target + "/cancel", principal));
+                target -> QueryApi.createRequest("POST", target + pathSuffix, principal));
     }
 
     HttpReply killQuery(QueryId queryId, Principal principal) throws InterruptedException {

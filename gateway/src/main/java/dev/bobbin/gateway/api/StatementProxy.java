@@ -561,7 +561,7 @@ public final class StatementProxy {
 
     private HttpReply cancelById(HttpCall call, Principal principal, @Nullable String slug)
             throws InterruptedException {
-        HttpReply reply = canceler.cancelQuery(call.getQueryId(), slug, principal);
+        HttpReply reply = canceler.closeQuery(call.getQueryId(), slug, principal);
         // In the client protocol, the cancel of a finished read only closes it.
         return reply.status() == HttpStatus.CONFLICT_409
                         && !reply.headers().contains(ProtocolHeaders.EFFECT, StatementEffect.CHANGE.name())

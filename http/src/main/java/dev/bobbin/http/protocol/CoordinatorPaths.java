@@ -22,6 +22,14 @@ public final class CoordinatorPaths {
     /** Marks a gateway's request for {@link #CLUSTER}. A leader that gets none hands over to a standby that does. */
     public static final String GATEWAY_PROBE_PARAMETER = "gatewayProbe";
 
+    /** Follows the path of a query. A POST cancels the query, or frees its checkpoint. */
+    public static final String CANCEL_SUFFIX = "/cancel";
+
+    public static final String KEEP_CHECKPOINT_PARAMETER = "keepCheckpoint";
+
+    /** Like {@link #CANCEL_SUFFIX}, for a {@code DELETE} of the client protocol, with which a client also closes a failed statement. */
+    public static final String CLOSE_SUFFIX = CANCEL_SUFFIX + "?" + KEEP_CHECKPOINT_PARAMETER + "=true";
+
     /** Follows the path of a segment, and returns its location in the spool. */
     public static final String SEGMENT_LOCATION_SUFFIX = "/location";
 

@@ -380,6 +380,33 @@ class LostClusterTest {
     }
 
     @Test
+    void onlyTheRestApiFreesTheCheckpointOfAMovedRead() {
+        start(Map.of());
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        client.sendForJson("PUT", "/api/v1/clusters/c2/drain", "");
+        JsonNode queued = client.post("TABLE");
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        Await.until(() -> getId(client.poll(queued)).endsWith("_c1"));
+        client.sendForJson("DELETE", "/api/v1/clusters/c2/drain", "");
+        JsonNode read = client.poll(client.poll(queued));
+        declareLost(source);
+        Await.until(() -> target.countStarted() == 1);
+        ScriptedQuery moved = target.queries.values().iterator().next();
+        moved.resumable = true;
+        moved.finish(Optional.of(Failure.of(StandardErrorCode.EXCEEDED_TIME_LIMIT, "Limit")));
+
+        assertThat(List.of(read, queued, attachQuery(moved.id.value()))).allSatisfy(response -> {
+            assertThat(client.getStatus("DELETE", getNextPath(response))).isEqualTo(204);
+            assertThat(moved.cancelReceived).isTrue();
+            assertThat(moved.killReceived).isFalse();
+        });
+
+        assertThat(client.getStatus("POST", "/api/v1/queries/%s/cancel".formatted(getId(read))))
+                .isEqualTo(204);
+        assertThat(moved.killReceived).isTrue();
+    }
+
+    @Test
     void cancelsAndHeartbeatsFollowTheRead() {
         start(Map.of());
         JsonNode canceledBefore = client.post("TABLE");

@@ -306,6 +306,7 @@ final class ScriptedCluster implements AutoCloseable {
         public CompletableFuture<QueryStatus> cancel(QueryId queryId, Failure failure) {
             return callQuery(queryId, query -> {
                 query.cancelReceived = true;
+                query.killReceived |= failure.hasCode(StandardErrorCode.ADMINISTRATIVELY_KILLED);
                 if (query.dropsCancels) {
                     return new CompletableFuture<>();
                 }

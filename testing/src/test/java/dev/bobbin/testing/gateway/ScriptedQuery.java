@@ -51,6 +51,8 @@ final class ScriptedQuery {
     volatile boolean started;
     volatile boolean heartbeatReceived;
     volatile boolean cancelReceived;
+    /** A kill also frees a result or a checkpoint. */
+    volatile boolean killReceived;
     /** If set, a cancel has no effect and gets no response. */
     volatile boolean dropsCancels;
 
