@@ -25,4 +25,7 @@ Independent testers of these connectors left the suspicions below. A link leads 
 | Unreadable values of hidden rows | Fixed for [files](file-error-reveals-hidden-rows.md) and [PostgreSQL](postgres-error-reveals-hidden-rows.md) |
 | Splits that are opened ahead | [Fixed](splits-opened-ahead-hold-uncounted-memory.md) |
 | After three canceled scans of 1,000,000 files, a coordinator of 1 GB refuses the next query | Not reproduced with an inferred local table: once with 1,000,000 files, and in two rounds with 60,000 files whose paths take as much heap. |
+| Parquet and ORC files with 20,000 columns restart a node of 1 GB | No node restarted in one run for each format, with 8 files. One column is read in seconds. `SELECT *` exceeds the planning time limit, since `translateScan` is quadratic in the columns; with a higher limit it exhausts the worker's heap, and fails alone with `EXCEEDED_LOCAL_MEMORY_LIMIT`. Neither was changed. |
+| Replaced PostgreSQL foreign tables | [Fixed](postgres-replaced-foreign-table.md) |
+| A checksum of a compressed text file is ignored | No flipped bit gives other text with gzip, bzip2, zlib or Zstandard (`TextCodecTest.aChecksumPreventsOtherText`). |
 | PostgreSQL 12 to 14 | Not run; the tests use version 15. |
