@@ -4,8 +4,10 @@ import dev.bobbin.connectors.iceberg.adoption.ExternalFile;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.writer.FileLayout;
 import java.util.List;
+import java.util.Optional;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.CheckCompatibility;
 import org.apache.iceberg.types.TypeUtil;
@@ -41,6 +43,8 @@ public sealed interface FileWrite extends SnapshotChange
                         .containsAll(written.idToName().entrySet()));
         if (spec == null
                 || !hasHadNames
+                || ((this instanceof ChangeRows || this instanceof RewriteFiles)
+                        && lacksRestoredField(current, written))
                 || !spec.fields().equals(layout().getSpec().fields())
                 || !TypeUtil.getProjectedIds(current.schema()).containsAll(TypeUtil.getProjectedIds(written))
                 || !CheckCompatibility.writeCompatibilityErrors(current.schema(), written, false)
@@ -48,5 +52,17 @@ public sealed interface FileWrite extends SnapshotChange
             throw CatalogChecks.createConflictError(table().name());
         }
         return spec;
+    }
+
+    /** A field of the start snapshot that the write lacks had been dropped. If a restore has brought it back, a rewrite would erase its values. */
+    private boolean lacksRestoredField(TableMetadata current, Schema written) {
+        return Optional.ofNullable(table().snapshotId())
+                .map(current::snapshot)
+                .map(Snapshot::schemaId)
+                .map(current.schemasById()::get)
+                .stream()
+                .flatMap(schema -> schema.idToName().keySet().stream())
+                .anyMatch(
+                        id -> written.findField(id) == null && current.schema().findField(id) != null);
     }
 }

@@ -397,6 +397,33 @@ class CatalogBackupTest {
         Write write = isImport
                 ? lake.prepareCall("add_files", "t", Map.of("location", source.toString(), "format", "PARQUET"))
                 : insert;
+        restoreOnlyTheCatalog();
+        lake = Lakehouse.connect(importing);
+        addColumn("bonus");
+
+        assertThat(lake.commit(write, Lakehouse.LEADER)).asString().contains("columns or partitioning changed");
+        assertThat(lake.readRows("t")).hasSize(2);
+    }
+
+    /** The table's first schema lacks the column too, so its history does not show the drop. */
+    @Test
+    void aRewriteFromBeforeARestoreErasesNoRestoredColumn() throws Exception {
+        addColumn("salary");
+        List<Value> row = List.of(Value.of(3), Value.of(90_000));
+        lake.execute(lake.prepareInsert("t", List.of(row)));
+        var _ = copyWhile();
+        lake.execute(Write.of(lake.catalog()
+                .beginAlterTable(
+                        Lakehouse.createKey(), "s", "t", new TableAlteration.DropColumn(List.of("salary"), false))));
+        Write rewrite = lake.prepareOptimize("t");
+        restoreOnlyTheCatalog();
+        lake = Lakehouse.connect(properties);
+
+        assertThat(lake.commit(rewrite, Lakehouse.LEADER)).asString().contains("columns or partitioning changed");
+        assertThat(lake.readRows("t")).contains(row);
+    }
+
+    private void restoreOnlyTheCatalog() throws IOException, SQLException {
         if (type.equals("iceberg")) {
             PathUtils.deleteDirectory(warehouse.resolve("catalog-log"));
             PathUtils.delete(warehouse.resolve("catalog-log-end"));
@@ -404,11 +431,6 @@ class CatalogBackupTest {
         } else {
             restoreRows(properties.get("uri"), target);
         }
-        lake = Lakehouse.connect(importing);
-        addColumn("bonus");
-
-        assertThat(lake.commit(write, Lakehouse.LEADER)).asString().contains("columns or partitioning changed");
-        assertThat(lake.readRows("t")).hasSize(2);
     }
 
     private void addColumn(String name) {
