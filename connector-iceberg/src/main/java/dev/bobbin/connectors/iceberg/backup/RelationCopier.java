@@ -62,6 +62,9 @@ record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory, 
         Set<String> problems = ConcurrentHashMap.newKeySet();
         TableFiles files =
                 TableFiles.list(table, io, (_, read) -> findProblem(read).ifPresent(problems::add));
+        // Another cluster lists the files that it imports in the claimed directory above them.
+        IcebergLocations.listAncestors(IcebergLocations.getDataDirectory(table))
+                .forEach(root -> result.listRoots().put(root, false));
         result.listRoots().putAll(ProtectedFiles.listEarlierRoots(table));
         Stream.of(files.snapshotFiles(), files.manifests(), files.contentFiles())
                 .forEach(locations -> copyFiles(locations, result.copies(), result.problems()::add));

@@ -11,6 +11,7 @@ import dev.bobbin.connectors.iceberg.metastore.RegisteredVersions;
 import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.LocalStorage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -102,9 +103,16 @@ final class CatalogReferences {
         }
     }
 
-    /** Reads the lists that a catalog may have written for the table of {@code record} when it had another location. */
-    void addEarlierProtection(FileStorage storage, GarbageRecord record) {
-        for (String root : IcebergLocations.listAncestors(record.layout().location())) {
+    /** Reads the lists that a catalog may have written for the table of {@code record} when it had another location, and the {@link ForeignLists} of {@code plan}. */
+    void addEarlierProtection(FileStorage storage, GarbageRecord record, DeletionPlan plan) {
+        List<String> roots = record.layout().listClaimedDirectories(plan.streamFiles()).stream()
+                .flatMap(directory -> LocalStorage.findPath(directory).isPresent()
+                        ? Stream.of(directory, realLocations.resolveDirectory(directory))
+                        : Stream.of(directory))
+                .flatMap(directory -> IcebergLocations.listAncestors(directory).stream())
+                .distinct()
+                .toList();
+        for (String root : roots) {
             if (!listRoots.contains(root)
                     && Listings.listIfPermitted(storage, new ProtectedFiles(storage, root).getDirectory())
                             .isEmpty()) {

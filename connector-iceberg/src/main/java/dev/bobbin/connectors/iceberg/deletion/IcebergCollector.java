@@ -684,7 +684,7 @@ public final class IcebergCollector implements GarbageCollector {
                         checkClaimed(entry, plan, databaseIds);
                     }
                     if (!plan.equals(DeletionPlan.EMPTY)) {
-                        references.addEarlierProtection(storage, entry.header());
+                        references.addEarlierProtection(storage, entry.header(), plan);
                     }
                     report.warnings()
                             .addAll(deleter.deleteUnusedFiles(

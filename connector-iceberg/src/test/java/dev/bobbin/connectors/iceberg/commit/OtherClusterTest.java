@@ -7,6 +7,7 @@ import com.google.common.base.Ticker;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.deletion.RetentionClock;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.write.CommitFence;
@@ -20,6 +21,8 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -72,6 +75,28 @@ class OtherClusterTest extends CatalogFixture {
         first.execute(first.prepareDrop("flat"));
 
         assertThat(dataFile).doesNotExist();
+    }
+
+    @Test
+    void theOwnerKeepsAnImportedFileInAClaimedDataDirectory() throws IOException {
+        Path directory = Files.createDirectory(root.resolve("data"));
+        Lakehouse.claimDirectory(Lakehouse.OWNER, directory);
+        TableMetadata table = getMetadata("flat");
+        Files.writeString(
+                Path.of(IcebergLocations.normalize(table.metadataFileLocation())),
+                TableMetadataParser.toJson(table)
+                        .replace(
+                                "\"properties\":{",
+                                "\"properties\":{\"write.data.path\":\"%s/flat\",".formatted(directory)));
+        first = Lakehouse.connect(properties);
+        first.execute(first.prepareInsert("flat", createRows(4, 5)));
+        dataFile = Lakehouse.listFiles(directory, ".parquet").getFirst();
+        other.execute(prepareAdoption("add_files"));
+
+        first.execute(first.prepareDrop("flat"));
+
+        assertThat(first.listGarbage()).isEmpty();
+        assertThat(other.readRows("u")).isEqualTo(createRows(4, 5));
     }
 
     /** The owner has read the lists, and is about to delete its first file. */
