@@ -31,6 +31,8 @@
     **Failed attempt:** A job was excused if another job's own thread had allocated half of the heap. That passed unit tests, and failed on real processes: planning hands its work to a second
     thread and to the connectors' pools, and the JVM has no counter for a virtual thread. `HeapFailoverIT.unrelatedPlanningThatGetsTheErrorTooSucceedsOnTheNextLeader` and
     `OutOfMemoryHandlerTest.unrelatedJobThatSpansAnExhaustionIsLeftToTheNextLeader` are expected failures.
+  - If only an unrelated job gets the error, the allocating one is not remembered, and can restart that coordinator again. No attempt was made: remembering every job that spans
+    the allocation would fail more unrelated ones. `OutOfMemoryHandlerTest.allocatingJobIsRememberedIfOnlyAnUnrelatedJobGetsTheError` is an expected failure.
   - One statement costs more than one failover if its leader cannot log the failure: the error has also ended a thread of Ratis or Netty, or never reaches the job. In three runs of
     `CoordinatorHeapIT`, a leak restarted 3, 2 and 2 coordinators, and a job that freed its memory restarted 1 in every case with three coordinators, and 1, 2 and 2 with two.
     **Failed attempt:** A second reserve of 8 MB was released once the job had failed. A leak still restarted all three coordinators, whose logs show those threads ending. A new leader could instead wait for its predecessor's

@@ -11,3 +11,4 @@
 - **Cost:** Two SIGTERMs within milliseconds stop a coordinator like a kill; it has no tasks to drain. SIGINT and SIGHUP can still be dropped.
 - **Test:** `ProcessRestartTest.sigtermStopsAProcessWhoseHeapIsFull`. It showed the bug only in 1 of 5 runs, since the first `OutOfMemoryError` can leave room for a thread. The
   program now allocates until eight errors in a row. `sigtermStopsAWorkerWhoseHeapIsFull` is the same test without the fix, and an expected failure.
+  A real leader that leaked its heap and got a SIGTERM exited in both runs with the fix, and also in the one run without it, so that test was not kept.

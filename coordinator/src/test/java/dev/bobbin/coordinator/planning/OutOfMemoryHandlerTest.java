@@ -2,6 +2,7 @@ package dev.bobbin.coordinator.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.testing.ExpectedFailure;
@@ -140,6 +141,20 @@ class OutOfMemoryHandlerTest {
         // Another job has allocated the bytes.
         assertThatThrownBy(() -> runFailingJob("slow", HEAP_BYTES, new CompletionException(new OutOfMemoryError())))
                 .isInstanceOf(RestartException.class);
+    }
+
+    @Test
+    @ExpectedFailure("one-statement-takes-the-majority")
+    void allocatingJobIsRememberedIfOnlyAnUnrelatedJobGetsTheError() {
+        heap.exhausted = true;
+
+        List<String> suspectIds = handler.runJob("allocating", () -> {
+            var _ = catchThrowable(
+                    () -> runFailingJob("slow", HEAP_BYTES, new CompletionException(new OutOfMemoryError())));
+            return handler.listSuspectJobIds();
+        });
+
+        assertThat(suspectIds).contains("allocating");
     }
 
     private void runFailingJob(String jobId, long allocatedBytes, RuntimeException error) {
