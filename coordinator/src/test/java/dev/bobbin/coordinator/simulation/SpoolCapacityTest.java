@@ -401,6 +401,27 @@ class SpoolCapacityTest {
         assertThat(cluster.clients).extracting(client -> client.failure).containsOnlyNulls();
     }
 
+    /** The first query is further over its reservation, and has saved most of its 400 MB. */
+    @Test
+    void queryWithUnfinishedOutputIsPreemptedBeforeOneWithSavedOutputFails() {
+        options.outputScale = _ -> 1000;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient first =
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 200, List.of(), 5000), StageSpec.of(1, 1, List.of(0), 10)));
+        SimulatedClient second = cluster.submit(
+                QuerySpec.of(StageSpec.of(0, 1, List.of(), 120_000), StageSpec.of(1, 1, List.of(0), 10)));
+        cluster.events.runFor(115_000);
+        options.refusedWriteBytes.put(second.queryId, 100 * MEGABYTE);
+        cluster.spoolNodes.forEach(node -> node.usedBytes += node.capacityBytes);
+        cluster.events.runFor(42_000);
+        cluster.spoolNodes.forEach(node -> node.usedBytes -= node.capacityBytes);
+
+        cluster.clients.forEach(cluster::runUntilDone);
+
+        assertThat(cluster.clients).extracting(client -> client.failure).containsOnlyNulls();
+        assertThat(second.endMillis - first.endMillis).isGreaterThan(120_000);
+    }
+
     /** Each attempt of the slow task has written half of the spool when it is refused. */
     @Test
     void duplicateThatFillsTheSpoolIsCanceledAndNotRepeated() {

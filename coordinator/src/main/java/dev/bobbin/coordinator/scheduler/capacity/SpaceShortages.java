@@ -136,7 +136,10 @@ public final class SpaceShortages {
         });
     }
 
-    /** After the timeout, preempts or fails the query that is furthest over its reservation, or else the one that waits. */
+    /**
+     * After the timeout, preempts or fails a query that is over its reservation, or else the one that waits. One that can be preempted goes
+     * first, and then the one that is furthest over.
+     */
     private void resolveShortage(QueryRun waiting, long startMillis, long neededBytes) {
         if (fillsSpoolAlone(waiting, neededBytes)) {
             failQuery(waiting);
@@ -158,7 +161,7 @@ public final class SpaceShortages {
         queries.getRunning().stream()
                 .filter(run ->
                         capacity.getOverrunBytes(run) > 0 && SpoolCapacity.getHeldBytes(run) >= getMinUsefulBytes())
-                .max(Comparator.comparingLong(capacity::getOverrunBytes))
+                .max(Comparator.comparing(this::canPreempt).thenComparingLong(capacity::getOverrunBytes))
                 .or(() -> shouldWaitForResults(waiting, startMillis) ? Optional.empty() : Optional.of(waiting))
                 .ifPresent(this::preemptOrFail);
     }
@@ -168,27 +171,39 @@ public final class SpaceShortages {
      * happens once, so that a query with endless output does not fill the spool again and again.
      */
     private void preemptOrFail(QueryRun victim) {
-        long heldBytes = SpoolCapacity.getHeldBytes(victim);
-        long unsavedBytes = heldBytes - SpoolCapacity.getNeededBytes(victim);
-        List<QueryRun> competitors = queries.getRunning().stream()
+        preemptedRuns.removeIf(QueryRun::hasEnded);
+        if (!canPreempt(victim)) {
+            failQuery(victim);
+            return;
+        }
+        preemptedRuns.add(victim);
+        victim.startWaiting(
+                QueryRun.WaitCause.SPOOL_PREEMPTION,
+                "spool space, until queries that filled it at the same time have ended");
+        recordFreedSpace(getUnsavedBytes(victim));
+        resumeAfter(
+                victim,
+                listCompetitors(victim),
+                context.getMillis() + context.getSettings().maxQueuedMillis());
+    }
+
+    private boolean canPreempt(QueryRun run) {
+        return getUnsavedBytes(run) >= Math.max(getMinUsefulBytes(), SpoolCapacity.getHeldBytes(run) / 2)
+                && !preemptedRuns.contains(run)
+                && !listCompetitors(run).isEmpty();
+    }
+
+    private static long getUnsavedBytes(QueryRun run) {
+        return SpoolCapacity.getHeldBytes(run) - SpoolCapacity.getNeededBytes(run);
+    }
+
+    private List<QueryRun> listCompetitors(QueryRun victim) {
+        return queries.getRunning().stream()
                 .filter(run -> run != victim
                         && !context.isFailing(run.getId())
                         && !run.isWaitingFor(QueryRun.WaitCause.SPOOL_PREEMPTION)
                         && SpoolCapacity.getHeldBytes(run) >= getMinUsefulBytes())
                 .toList();
-        preemptedRuns.removeIf(QueryRun::hasEnded);
-        if (competitors.isEmpty()
-                || unsavedBytes < Math.max(getMinUsefulBytes(), heldBytes / 2)
-                || !preemptedRuns.add(victim)) {
-            failQuery(victim);
-            return;
-        }
-        victim.startWaiting(
-                QueryRun.WaitCause.SPOOL_PREEMPTION,
-                "spool space, until queries that filled it at the same time have ended");
-        recordFreedSpace(unsavedBytes);
-        resumeAfter(
-                victim, competitors, context.getMillis() + context.getSettings().maxQueuedMillis());
     }
 
     private void resumeAfter(QueryRun run, List<QueryRun> competitors, long deadlineMillis) {
