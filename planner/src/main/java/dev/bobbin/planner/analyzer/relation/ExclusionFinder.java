@@ -1,6 +1,7 @@
 package dev.bobbin.planner.analyzer.relation;
 
 import dev.bobbin.core.thread.ThreadControl;
+import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.functions.FunctionRegistry;
@@ -42,8 +43,9 @@ final class ExclusionFinder {
     private static final Set<String> RANKING_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
     private static final Set<String> ROUNDING_FUNCTIONS = Set.of("round", "floor", "ceil", "ceiling", "truncate");
 
-    /** Their result stays the same or becomes null if an argument becomes null. */
-    private static final Set<String> THREE_VALUED_OPERATORS = Set.of(Operators.AND, Operators.OR, Operators.IN);
+    /** Their result stays the same or becomes null if an argument, or the result of their lambda, becomes null. */
+    private static final Set<String> THREE_VALUED_OPERATORS =
+            Set.of(Operators.AND, Operators.OR, Operators.IN, "any_match", "all_match", "none_match");
 
     /** How a value differs from the one that a user without rules gets. Each but the first can also become null. */
     private enum Effect {
@@ -191,7 +193,7 @@ final class ExclusionFinder {
                     addPadding(join.left().outputs());
                 }
                 if (join.kind() == JoinKind.FULL) {
-                    addFullJoinKeys(join.condition());
+                    addFullJoinKeys(join);
                 }
                 yield leftLacksRows || rightLacksRows || lacksPairs;
             }
@@ -227,6 +229,13 @@ final class ExclusionFinder {
                                     ? findAggregateEffect(call.name(), call.arguments(), lacksRows)
                                     : combineEffects(call.arguments())
                                             .combine(lacksRows ? Effect.CHOSEN : Effect.NONE));
+                }
+                // A mask can make every row a tie.
+                if (window.orderBy().stream().anyMatch(key -> findEffect(key.symbol()) == Effect.MASKED)) {
+                    window.calls().stream()
+                            .filter(call ->
+                                    call.name().equals("rank") || call.name().equals("dense_rank"))
+                            .forEach(call -> effects.put(call.output().index(), Effect.UNKNOWN));
                 }
                 if (lacksRows) {
                     acceptRankConditions(window);
@@ -268,9 +277,15 @@ final class ExclusionFinder {
         };
     }
 
-    private void addFullJoinKeys(Expression condition) {
-        for (Expression conjunct : Expressions.splitConjuncts(condition)) {
-            if (conjunct instanceof Call call && call.name().equals(Operators.EQUAL)) {
+    /** A preserved row need not meet the condition, so a pair has a column of each input. */
+    private void addFullJoinKeys(AnalyzedNode.Join join) {
+        for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
+            if (conjunct instanceof Call call
+                    && call.name().equals(Operators.EQUAL)
+                    && Stream.of(join.left(), join.right())
+                            .allMatch(input -> call.arguments().stream()
+                                    .anyMatch(key -> removeCasts(key) instanceof ColumnReference column
+                                            && input.outputs().contains(column)))) {
                 fullJoinKeys.add(Set.copyOf(call.arguments()));
             }
         }
@@ -465,6 +480,12 @@ final class ExclusionFinder {
         if (isNarrowed) {
             return Effect.NARROWED;
         }
+        if (call.name().equals("filter") && combined == Effect.LOST) {
+            return Effect.SUBSET;
+        }
+        if (call.name().equals("cardinality") && combined == Effect.SUBSET) {
+            return Effect.TOTAL;
+        }
         if (call.name().equals(Operators.CAST)
                 || (ROUNDING_FUNCTIONS.contains(call.name())
                         && combineEffects(arguments.subList(1, arguments.size())) == Effect.NONE)
@@ -482,6 +503,10 @@ final class ExclusionFinder {
     }
 
     private boolean propagatesLoss(Call call) {
+        if (call.arguments().stream()
+                .anyMatch(argument -> argument instanceof Expression.Lambda && findEffect(argument) != Effect.NONE)) {
+            return THREE_VALUED_OPERATORS.contains(call.name());
+        }
         return FunctionRegistry.isNullPropagating(call.name())
                 || THREE_VALUED_OPERATORS.contains(call.name())
                 || (call.name().equals(Operators.COALESCE) && fullJoinKeys.contains(Set.copyOf(call.arguments())));
@@ -490,12 +515,22 @@ final class ExclusionFinder {
     private boolean comparesLostFields(Call call) {
         return call.name().equals(Operators.EQUAL)
                 && combineEffects(call.arguments().stream()
-                                .flatMap(argument -> removeCasts(argument) instanceof Call row
-                                                && row.name().equals(Operators.ROW)
-                                        ? row.arguments().stream()
-                                        : Stream.of(argument))
+                                .flatMap(ExclusionFinder::streamFields)
                                 .toList())
                         == Effect.LOST;
+    }
+
+    /** A cast of a row to another type, such as JSON, turns a null field into a value. */
+    private static Stream<Expression> streamFields(Expression value) {
+        if (value instanceof Call call && call.type() instanceof RowType) {
+            if (call.name().equals(Operators.ROW)) {
+                return call.arguments().stream();
+            }
+            if (call.name().equals(Operators.CAST)) {
+                return streamFields(call.arguments().getFirst());
+            }
+        }
+        return Stream.of(value);
     }
 
     /** Returns whether {@code call} either returns {@code result} or fails, as the check of a recursion's depth does. */
