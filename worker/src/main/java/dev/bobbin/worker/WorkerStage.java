@@ -43,9 +43,6 @@ final class WorkerStage {
     @GuardedBy("this")
     private int runningCount;
 
-    @GuardedBy("this")
-    private long unloadedSharedBytes;
-
     private final AtomicReference<CompletableFuture<Void>> winnerReplaced =
             new AtomicReference<>(new CompletableFuture<>());
 
@@ -115,9 +112,8 @@ final class WorkerStage {
         return fragment.maxArrayBytes();
     }
 
-    /** Returns the planner's estimate, or the size that the shared inputs have had on this worker if that is more. */
-    synchronized long getEstimatedSharedBytes() {
-        return Math.max(fragment.estimatedSharedBytes(), Math.max(unloadedSharedBytes, getLoadedSharedBytes()));
+    long getEstimatedSharedBytes() {
+        return fragment.estimatedSharedBytes();
     }
 
     synchronized long getLoadedSharedBytes() {
@@ -165,7 +161,6 @@ final class WorkerStage {
     /** Frees the shared inputs unless an attempt uses them. A later attempt computes them again. */
     synchronized void unloadIfIdle() {
         if (runningCount == 0 && execution != null) {
-            unloadedSharedBytes = Math.max(unloadedSharedBytes, execution.getSharedBytes());
             execution.close();
             execution = null;
         }

@@ -230,21 +230,30 @@ class WorkerTest {
     }
 
     @Test
-    void stageWhoseSharedInputExceededItsEstimateWaitsForThePool() {
+    void underestimatedSharedInputOfARunningStageDelaysNoOtherStage() {
         startWorker(0, 12_000);
-        WorkerStage first = runStageWithSharedInput(0);
-        worker.unloadIdleStages();
-        assertThat(first.isLoaded()).isFalse();
-        var _ = runStageWithSharedInput(1);
+        var _ = runStageWithSharedInput(0);
+        startAttempt(0, 1, Map.of());
+        defineStage(
+                QUERY_ID,
+                1,
+                new Fragment(ONE_ROW, List.of(), new StageOutput.Single(), 1 << 24, 6000, 1 << 24),
+                Map.of());
+
+        startAttempt(1, 0, Map.of(), true);
+
+        assertThat(worker.listRunningAttempts()).hasSize(2);
+    }
+
+    @Test
+    void fullHeapFreesOnlyIdleSharedInputs() {
+        WorkerStage idle = runStageWithSharedInput(0);
+        WorkerStage running = runStageWithSharedInput(1);
         startAttempt(1, 1, Map.of());
 
-        AttemptId waiting = startAttempt(0, 1, Map.of(), true);
+        worker.unloadIdleStages();
 
-        assertThat(worker.listRunningAttempts()).hasSize(1);
-        assertThat(runAttempts())
-                .isInstanceOfSatisfying(
-                        AttemptSucceeded.class,
-                        result -> assertThat(result.attemptId()).isEqualTo(waiting));
+        assertThat(List.of(idle, running)).extracting(WorkerStage::isLoaded).containsExactly(false, true);
     }
 
     @Test
