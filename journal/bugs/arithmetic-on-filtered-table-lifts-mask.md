@@ -7,11 +7,14 @@
 - **Fix:** A mask is denied if a call combines a hidden value with a lookup that changes for the user, instead of becoming null. So it is if a minimum or a first row
   chooses among forms of a hidden value. A concatenation, a row, `array_intersect` and a length of `substr` that can only decrease are exempt.
 - **First version:** A tester of access rules lifted masks with `IF(id IN (...), 4, 16)`, whose test of `id` counted as the hidden value, and with `min` inside
-  the sub-query. That version also denied `IF(EXISTS (...), 16, 4)`, `concat_ws` and `format`, which 0.4.0 applied correctly.
+  the sub-query. That version also denied `IF(EXISTS (...), 16, 4)`, `concat_ws` and `format`, which 0.4.0 applied correctly. A tester of the second version
+  found a longer `CASE` and a start position denied, and a hidden boolean shown; both are fixed.
 - **Failed attempt:** The same check for views denied the first case of the test below. It also denied 3 of the 18 harmless views of
   `viewThatExcludesNothingByAFilteredTableIsApplied`, such as `sum(x) / count(*)` over a join. `price * coalesce(discount, 1)` and
   `salary * coalesce(factor, 1)` have one form, and only their author knows that the second hides a value. A view has no `mask_environment` as a remedy.
 - **Still open:** Such a view, one that overrides a value by `max_by`, and a lower bound on a sum of signed values.
-  `RuleMeaningTest.valueThatIsComputedFromAFilteredTableShowsNoMoreOfADeniedTable` is expected to fail.
-- **Cost:** Another harmless mask of this form, such as a factor that grows with the user's grants, needs a `mask_environment`.
+  `RuleMeaningTest.valueThatIsComputedFromAFilteredTableShowsNoMoreOfADeniedTable` is expected to fail. So is `maskThatACountASumOrAMaximumCanLiftIsRefused`:
+  a mask's sum or maximum counts as showing less, and its boolean calls as conditions. The first version denied such lengths, and with them every mask
+  that takes the user's best grant.
+- **Cost:** Another harmless mask of this form, such as a factor that grows with the user's grants or the best grant by `max_by`, needs a `mask_environment`.
 - **Test:** `RuleMeaningTest.maskMustNotShowMoreBecauseOfAFilteredTable`.

@@ -679,20 +679,41 @@ class RuleMeaningTest {
             (SELECT min(code) FROM blocked WHERE code = invoices.region) | true
             concat_ws('-', (SELECT max(code) FROM blocked), substr(region, -1)) | true
             format('%s-%s', (SELECT max(code) FROM blocked), substr(region, -1)) | true
+            substr(IF(region = 'EU', 'positive', 'negative'), 1, (SELECT min(length(code)) FROM blocked)) | false
+            substr(region, 1, CASE WHEN region IN (TABLE blocked) THEN 9 WHEN EXISTS (TABLE blocked) THEN 1 ELSE 4 END) | false
+            substr(region, IF(EXISTS (TABLE blocked), -1, 1)) | false
+            (SELECT v FROM (SELECT invoices.region v, 0 p UNION ALL SELECT '*', 1 FROM blocked) ORDER BY p DESC LIMIT 1) | false
+            substr(region, IF(EXISTS (TABLE blocked), 1, 2), 1) | false
+            substr(region, 1, CASE WHEN region IN (TABLE blocked) THEN 9 WHEN EXISTS (TABLE blocked) THEN 4 ELSE 1 END) | true
+            substr(region, IF(region IN (TABLE blocked), 1, 2)) | true
+            substr(region, IF(region IN (TABLE blocked), -2, -1)) | true
+            upper(IF(region IN (TABLE blocked), 'a', 'b')) | true
+            (SELECT invoices.region FROM blocked ORDER BY code DESC LIMIT 1) | true
             IF(EXISTS (SELECT 1 FROM blocked), region, '***') | true
             IF(EXISTS (SELECT 1 FROM blocked), region, substr(region, 2)) | true
             IF(EXISTS (SELECT 1 FROM areas), NULL, region) | true
             """)
     void maskMustNotShowMoreBecauseOfAFilteredTable(String mask, boolean isApplied) {
-        String rule =
-                "{\"table\": \"invoices\", \"access\": \"read\", \"columns\": [{\"name\": \"region\", \"mask\": \"%s\"}]}"
-                        .formatted(mask);
+        String rule = createMaskRule(mask);
         Throwable error = catchThrowable(() -> planStatement(rule, "TABLE invoices", ANN));
         if (isApplied) {
             assertThat(error).isNull();
         } else {
             assertThat(error).hasMessageContaining("a table that has a row filter or a mask for the user");
         }
+    }
+
+    @ParameterizedTest
+    @ExpectedFailure("arithmetic-on-filtered-table-lifts-mask")
+    @ValueSource(
+            strings = {
+                "substr(region, 1, (SELECT sum(length(code) - 5) FROM blocked))",
+                "(SELECT max(rpad(substr(invoices.region, 1, length(code)), 9, 'x')) FROM blocked)",
+                "IF(element_at(ARRAY[region = 'EU', NULL], (SELECT count(*) FROM blocked)), 'EU')"
+            })
+    void maskThatACountASumOrAMaximumCanLiftIsRefused(String mask) {
+        assertThatThrownBy(() -> planStatement(createMaskRule(mask), "TABLE invoices", ANN))
+                .hasMessageContaining("Access Denied");
     }
 
     /** The runner has no access rules, like another engine. */
@@ -809,6 +830,11 @@ class RuleMeaningTest {
                 {"name": "note", "mask": "''"}, {"name": "ssn", "mask": "NULL", "optional": true}]},
               {"access": "read"}
             ]}""".formatted(firstRule);
+    }
+
+    private static String createMaskRule(String mask) {
+        return "{\"table\": \"invoices\", \"access\": \"read\", \"columns\": [{\"name\": \"region\", \"mask\": \"%s\"}]}"
+                .formatted(mask);
     }
 
     private static String createFilterRule(String condition) {

@@ -1,5 +1,7 @@
 package dev.bobbin.planner.analyzer.relation;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
@@ -21,6 +23,7 @@ import dev.bobbin.planner.analyzer.scope.DefinitionInputs;
 import dev.bobbin.planner.logical.Columns;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -564,39 +567,66 @@ final class ExclusionFinder {
                 List.of();
             case "format" -> arguments.subList(0, 1);
             case "substr", "substring" ->
-                arguments.size() == 3 && canOnlyDecrease(arguments.getLast()) ? arguments.subList(0, 2) : arguments;
+                (arguments.size() == 3 ? canOnlyDecrease(arguments.getLast()) : canOnlyAdvance(arguments.getLast()))
+                        ? arguments.subList(0, arguments.size() - 1)
+                        : arguments;
             default -> arguments;
         };
-        return lineage.showsHiddenColumn(call)
+        return call.type() != SimpleType.BOOLEAN
                 && decidingArguments.stream()
                         .anyMatch(argument -> findEffect(argument) != Effect.NONE
                                 && findEffect(argument) != Effect.LOST
-                                && !lineage.showsHiddenColumn(argument));
+                                && !lineage.showsHiddenColumn(argument)
+                                && arguments.stream()
+                                        .anyMatch(
+                                                other -> !other.equals(argument) && lineage.readsHiddenColumn(other)));
     }
 
     /** Returns whether {@code length} is null or no higher for the user, unless it is negative. */
     private boolean canOnlyDecrease(Expression length) {
-        if (removeCasts(length) instanceof Call call) {
-            List<Expression> arguments = call.arguments();
-            if (call.name().equals(Operators.COALESCE) && arguments.size() == 2 && isZero(arguments.getLast())) {
-                return canOnlyDecrease(arguments.getFirst());
-            }
-            if (call.name().equals(Operators.CASE)
-                    && arguments.size() == 3
-                    && removeCasts(arguments.get(1)) instanceof Expression.Literal(var _, Value.LongValue(long granted))
-                    && removeCasts(arguments.get(2))
-                            instanceof Expression.Literal(var _, Value.LongValue(long fallback))) {
-                return findEffect(arguments.getFirst()).isSafeCondition() && granted >= fallback;
-            }
+        if (removeCasts(length) instanceof Call call
+                && call.name().equals(Operators.COALESCE)
+                && call.arguments().size() == 2
+                && isZero(call.arguments().getLast())) {
+            return canOnlyDecrease(call.arguments().getFirst());
         }
-        return Set.of(Effect.LOST, Effect.MAXIMUM, Effect.TOTAL).contains(findEffect(length));
+        return Set.of(Effect.LOST, Effect.MAXIMUM, Effect.TOTAL).contains(findEffect(length))
+                || findBranchValues(length)
+                        .filter(values -> Comparators.isInOrder(values, Comparator.reverseOrder()))
+                        .isPresent();
+    }
+
+    /** Returns whether the position {@code start} is no earlier for the user. A negative one counts from the end. */
+    private boolean canOnlyAdvance(Expression start) {
+        return findBranchValues(start)
+                .filter(values -> Comparators.isInOrder(values, Comparator.naturalOrder())
+                        && (values.getFirst() > 0 || values.getLast() < 0))
+                .isPresent();
+    }
+
+    /** Returns the integer results of a CASE that can only take a later branch for the user. */
+    private Optional<List<Long>> findBranchValues(Expression expression) {
+        if (!(removeCasts(expression) instanceof Call call && call.name().equals(Operators.CASE))) {
+            return Optional.empty();
+        }
+        List<Long> values = new ArrayList<>();
+        for (List<Expression> branch : Lists.partition(call.arguments(), 2)) {
+            if (!(findEffect(branch.getFirst()).isSafeCondition()
+                    && removeCasts(branch.getLast())
+                            instanceof Expression.Literal(var _, Value.LongValue(long value)))) {
+                return Optional.empty();
+            }
+            values.add(value);
+        }
+        return Optional.of(values);
     }
 
     /** Returns whether {@code symbol} is one of several forms of a hidden value, such as the shortest, which the user's rows choose. */
     private boolean choosesHiddenValue(ColumnReference symbol) {
         return findEffect(symbol).isChosen()
                 && findEffect(symbol) != Effect.MAXIMUM
-                && lineage.showsHiddenColumn(symbol);
+                && lineage.showsHiddenColumn(symbol)
+                && lineage.mayTestForMatch(symbol);
     }
 
     private static boolean isNarrowedOrder(Effect lower, Effect upper) {
