@@ -46,6 +46,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -355,12 +356,15 @@ class HiveCatalogTest {
         String type = IntStream.range(0, 1000)
                 .mapToObj(index -> "f" + index + ":int")
                 .collect(Collectors.joining(",", "items array<struct<", ">>"));
-        int elementCount = Math.toIntExact(NestedValueCounter.MAX_COUNT / 500 + 1);
-        Files.writeString(
-                createTable(isJson ? JSON : TEXT, type),
-                isJson
-                        ? "{\"items\": [" + (element + ",").repeat(elementCount) + "{}]}"
-                        : (element + "\2").repeat(elementCount));
+        Path file = createTable(isJson ? JSON : TEXT, type);
+        IntFunction<String> formatRow = elementCount -> isJson
+                ? "{\"items\": [" + (element + ",").repeat(elementCount) + "{}]}"
+                : (element + "\2").repeat(elementCount);
+        Files.writeString(file, formatRow.apply(Math.toIntExact(NestedValueCounter.MAX_COUNT / 502 - 1)));
+        Catalog catalog = metastore.createCatalog();
+        assertThat(Scans.readRows(catalog, Scans.getTable(catalog, "s", "t")).size())
+                .isEqualTo(1);
+        Files.writeString(file, formatRow.apply(Math.toIntExact(NestedValueCounter.MAX_COUNT / 500 + 1)));
         assertThatThrownBy(this::readRows).hasMessageContaining("nested values");
     }
 
