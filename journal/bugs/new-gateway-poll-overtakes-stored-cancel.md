@@ -10,3 +10,5 @@
   read differs from a run without a kill, in which the brief requires the poll to reach its cluster. Status 503 says that the kill is not confirmed. `StoreFailureTest.aNewGatewayThatCannotReadAStoredKillRelaysNoPollOfItsWrite` is an expected failure.
 - **Cost:** A gateway that starts while the store stalls holds the polls of other statements for up to 30 s. An unconfirmed cancel costs two writes of a small file.
 - **Test:** `SharedPostgresStoreIT.aNewGatewayRelaysNoPollOfAWriteBeforeItsStoredCancellation`.
+- **A flaky test:** `aKillPrecedesThePollOfItsWriteAfterARestartWithoutTheStore` failed once under load. It expected the error from the first poll, which the gateway holds for only 300 ms there, and that gateway's first
+  read of the store ended a second after its start. The test now polls to the end, and the write commits at any poll that overtakes the kill, which the earlier one did not detect.

@@ -355,9 +355,12 @@ class StoreFailureTest {
         }
         cluster.setLeader(1);
         ScriptedQuery query = deployment.getQuery(write);
-        RawClient restarted = deployment.startReadyGateway(restartedName);
+        query.commitsOnPoll = true;
+        RawClient restarted = deployment.startGateway(restartedName);
 
-        assertThat(restarted.poll(write).has("error")).isTrue();
+        // The gateway repeats a poll until its first read of the store has failed.
+        assertThat(restarted.finish(write).at("/error/errorName").asString("no error"))
+                .isEqualTo("ADMINISTRATIVELY_KILLED");
         assertThat(query.cancelReceived).isTrue();
     }
 
