@@ -2,7 +2,9 @@ package dev.bobbin.gateway.routing;
 
 import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.store.Database;
+import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.store.StoredJson;
+import java.sql.SQLException;
 import java.util.function.UnaryOperator;
 
 /** The tables of clusters and routing rules. */
@@ -18,8 +20,11 @@ public final class SettingsStore {
                 database.query(
                         "SELECT cluster_id, definition_json FROM cluster_definition ORDER BY cluster_id",
                         StoredJson.createRowMapper("cluster_definition", ClusterDefinition.class)),
-                database.query("SELECT rules_json FROM routing_rules", row -> RoutingRules.parse(row.getString(1)))
-                        .getFirst());
+                database
+                        .query("SELECT rules_json FROM routing_rules", row -> RoutingRules.parse(row.getString(1)))
+                        .stream()
+                        .findFirst()
+                        .orElseThrow(SettingsStore::createMissingRulesError));
     }
 
     public void saveCluster(ClusterDefinition cluster) {
@@ -55,6 +60,13 @@ public final class SettingsStore {
     }
 
     public void saveRules(RoutingRules rules) {
-        database.update("UPDATE routing_rules SET rules_json = ?", StoredJson.encode(rules));
+        if (database.update("UPDATE routing_rules SET rules_json = ?", StoredJson.encode(rules)) == 0) {
+            throw createMissingRulesError();
+        }
+    }
+
+    private static StoreUnavailableException createMissingRulesError() {
+        return new StoreUnavailableException(
+                new SQLException("The row of table routing_rules is missing, as during a pg_restore"));
     }
 }
