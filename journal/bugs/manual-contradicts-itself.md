@@ -16,9 +16,9 @@
 | Polls while the store is down | A read's first page can wait |
 | When a checkpoint is freed | At a tenth of free space; other consumed stages at a quarter |
 | Emptying a drained cluster | It loses checkpoints |
-| Errors after delivered pages | P5 lists all of them; see below |
+| Errors after delivered pages | P5 keeps its list, and the others are a known issue; see below |
 | Idle results at a quota | [Fixed in the code](requested-result-freed-at-quota.md) |
-| The client timeout and failovers | They add up to a minute; see below |
+| The client timeout and failovers | They add up to a minute, which is a known issue; see below |
 | A write commits while no gateway runs | Only a detached one |
 | Retries after exhausted memory; the error of exhausted retries | The changelog and the PostgreSQL page were wrong: the error is `TASK_RETRIES_EXHAUSTED` |
 | Queries that fill the spool | [Fixed in the code](unfinished-objects-fill-spool.md) for unfinished output. Otherwise one fails by P5 |
@@ -29,7 +29,19 @@
 | A single gateway on Kubernetes refuses connections | The gateway's page now requires two there |
 | `ANALYZE`; writable `files` catalogs; a `FULL JOIN` with a random condition | All exist. The refusal of the last ended in 0.3.0 |
 
-## Two wider sentences that are no weaker promises
+A later reading of the whole manual, against the fixes since, found these:
+
+| Topic | Decision |
+|---|---|
+| `DROP SCHEMA ... CASCADE` is atomic "only in a JDBC catalog" | It is atomic except in a REST catalog |
+| The gateway's `CLUSTER_UNAVAILABLE` says nothing about a write | A write no longer gets that error |
+| An unconfirmed cancel survives a restart "if the store is up" | It is in the gateway's data directory too |
+| The error after two exhausted heaps | It is `EXCEEDED_LOCAL_MEMORY_LIMIT` |
+| User names are ASCII, or Latin-1 | The first holds for authenticated users |
+
+## Two promises that the system does not keep in full
+
+P3 and P5 were widened for these two cases, and later restored. Both cases are now known issues.
 
 **Failovers add up to a minute to the client timeout.** A request that reaches no leader leaves no trace. A client that asks after 4 minutes and 59 s, during an
 election, therefore equals one that has left, and a new leader must either give it time or fail it. P4 forbids the second. The minute is the time that P4 allows for a

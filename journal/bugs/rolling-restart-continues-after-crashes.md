@@ -6,4 +6,5 @@
 - **Fix:** If over a tenth of the restarted nodes of a role are lost, the command waits for them, and fails after 30 minutes.
 - **Failed attempts:** None. Waiting for every restarted node was rejected, since one of 250 workers dies during most long runs.
 - **Cost:** An unrelated death among the first nine restarted nodes stops the run until that node returns.
-- **Test:** `RollingRestartCommandTest.waitsIfOverATenthOfTheRestartedWorkersHaveDied`.
+- **Test:** `RollingRestartCommandTest.restartsNoFurtherWorkerAfterARestartedOneHasDied`, which fails without the fix. `waitsIfOverATenthOfTheRestartedWorkersHaveDied` tests only the threshold, and passed
+  when the command ignored it.
