@@ -28,7 +28,7 @@ a third model, which wrote none of them either, read the checks that stayed as t
 | K116 | `CodecTest`, `AccumulatorTest` | Replaced by exact sizes | As strict |
 | | `DistinctPlanTest` | The old query is back, with its rows and its 2 scans. It had 4, since the generator did not report the bounds of `nation`, within which the key cannot overflow. A table without bounds still gets the second join | The assertions are those of 0.3.0 |
 | | `NodeLifecycleTest`; `ObjectStoreIT` | The default settings are back; kept, since it waits only for a precondition | As strict. The first waits 20 s longer, which is the default reuse time |
-| K117 | Classes that may skip tests | Kept. In each of four classes, every test runs on at least one type of catalog. `DivergedCatalogTest` was added later and not counted | |
+| K117 | Classes that may skip tests | Kept. In each of four classes, every test runs on at least one type of catalog. The list now has eight such classes | As strict: in the reports of one CI run, each test of the eight ran on at least one type |
 | K118 | The promise check lacked undrops, resumes, exports and faults of the object store | All are added, with pauses of the leader inside commits, and a planted violation of each new rule | The new rules excuse no earlier violation |
 | K119 | Flaky `GatewaySecurityTest` | The cause was a statement that another test left in the queue. Each test now checks that queue | As strict |
 | K120 | Flaky `SqlScriptOracleTest` | **Cause not found.** It did not recur in 4 runs under load, 600 statements in a loop, a raced keep-alive of 1 s or 123 pauses of the JVM | The test is not changed, so there is nothing to review |
