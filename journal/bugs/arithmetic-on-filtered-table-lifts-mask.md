@@ -8,7 +8,8 @@
   chooses among forms of a hidden value. A concatenation, a row, `array_intersect` and a length of `substr` that can only decrease are exempt.
 - **First version:** A tester of access rules lifted masks with `IF(id IN (...), 4, 16)`, whose test of `id` counted as the hidden value, and with `min` inside
   the sub-query. That version also denied `IF(EXISTS (...), 16, 4)`, `concat_ws` and `format`, which 0.4.0 applied correctly. A tester of the second version
-  found a longer `CASE` and a start position denied, and a hidden boolean shown; both are fixed.
+  found a longer `CASE` and a start position denied, and a hidden boolean shown; both are fixed. That fix exempted a minimum over a joined lookup table,
+  as the next tester found, so only a plain copy of the hidden column is exempt now.
 - **Failed attempt:** The same check for views denied the first case of the test below. It also denied 3 of the 18 harmless views of
   `viewThatExcludesNothingByAFilteredTableIsApplied`, such as `sum(x) / count(*)` over a join. `price * coalesce(discount, 1)` and
   `salary * coalesce(factor, 1)` have one form, and only their author knows that the second hides a value. A view has no `mask_environment` as a remedy.

@@ -320,6 +320,9 @@ class RuleMeaningTest {
                 "SELECT signed FROM contracts LEFT JOIN blocked ON code = region FULL JOIN areas ON code = region WHERE coalesce(code, region) = 'EU'",
                 "SELECT signed FROM contracts, canceled ORDER BY note FETCH FIRST 1 ROW WITH TIES",
                 "SELECT signed FROM (SELECT signed, dense_rank() OVER (ORDER BY note) n FROM contracts, canceled) WHERE n = 1",
+                "SELECT signed FROM contracts ORDER BY (SELECT count(*) FROM blocked WHERE code = contracts.region) FETCH FIRST 1 ROW WITH TIES",
+                "SELECT signed FROM (SELECT signed, rank() OVER (ORDER BY max(note)) n FROM contracts, canceled GROUP BY 1) WHERE n = 1",
+                "SELECT signed FROM (SELECT signed, percent_rank() OVER (ORDER BY note) n FROM contracts, canceled) WHERE n < 0.1",
                 "SELECT signed FROM contracts JOIN (SELECT max(code) latest FROM blocked) ON region = latest",
                 "SELECT signed FROM (SELECT max(code) region FROM blocked) JOIN (TABLE contracts) USING (region)",
                 "SELECT signed FROM contracts JOIN (SELECT code FROM blocked ORDER BY code DESC LIMIT 1) ON region = code",
@@ -689,6 +692,12 @@ class RuleMeaningTest {
             substr(region, IF(region IN (TABLE blocked), -2, -1)) | true
             upper(IF(region IN (TABLE blocked), 'a', 'b')) | true
             (SELECT invoices.region FROM blocked ORDER BY code DESC LIMIT 1) | true
+            (SELECT min(substr(invoices.region, 1, length(a.name))) FROM blocked b JOIN areas a ON a.area = b.code) | false
+            substr(region, 1, IF(EXISTS (TABLE blocked), NULL, 9)) | false
+            substr(region, IF(EXISTS (TABLE blocked), 1, -1)) | true
+            substr(region, 1, IF(EXISTS (TABLE blocked), 9)) | true
+            substr(region, 1, IF(NOT EXISTS (TABLE blocked), 1, 9)) | true
+            substr(region, 1, CASE WHEN current_user = 'bob' THEN 2 WHEN EXISTS (TABLE blocked) THEN 9 ELSE 1 END) | true
             IF(EXISTS (SELECT 1 FROM blocked), region, '***') | true
             IF(EXISTS (SELECT 1 FROM blocked), region, substr(region, 2)) | true
             IF(EXISTS (SELECT 1 FROM areas), NULL, region) | true

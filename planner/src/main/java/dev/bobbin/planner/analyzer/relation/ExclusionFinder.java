@@ -44,6 +44,7 @@ final class ExclusionFinder {
     private static final String MASK_DEVIATION =
             "computes its value with a table that has a row filter or a mask for the user. Give it a mask_environment";
     private static final Set<String> RANKING_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
+    private static final Set<String> PEER_FUNCTIONS = Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
     private static final Set<String> ROUNDING_FUNCTIONS = Set.of("round", "floor", "ceil", "ceiling", "truncate");
 
     /** Their result stays the same or becomes null if an argument, or the result of their lambda, becomes null. */
@@ -233,11 +234,12 @@ final class ExclusionFinder {
                                     : combineEffects(call.arguments())
                                             .combine(lacksRows ? Effect.CHOSEN : Effect.NONE));
                 }
-                // A mask can make every row a tie.
-                if (window.orderBy().stream().anyMatch(key -> findEffect(key.symbol()) == Effect.MASKED)) {
+                // A key that changes for the user can make every row a tie.
+                if (window.orderBy().stream()
+                        .map(key -> findEffect(key.symbol()))
+                        .anyMatch(effect -> lacksRows ? effect == Effect.MASKED : effect != Effect.NONE)) {
                     window.calls().stream()
-                            .filter(call ->
-                                    call.name().equals("rank") || call.name().equals("dense_rank"))
+                            .filter(call -> PEER_FUNCTIONS.contains(call.name()))
                             .forEach(call -> effects.put(call.output().index(), Effect.UNKNOWN));
                 }
                 if (lacksRows) {
@@ -599,18 +601,31 @@ final class ExclusionFinder {
     /** Returns whether the position {@code start} is no earlier for the user. A negative one counts from the end. */
     private boolean canOnlyAdvance(Expression start) {
         return findBranchValues(start)
+                .map(values -> values.stream().dropWhile(value -> value == 1).toList())
                 .filter(values -> Comparators.isInOrder(values, Comparator.naturalOrder())
-                        && (values.getFirst() > 0 || values.getLast() < 0))
+                        && (values.isEmpty() || values.getFirst() > 0 || values.getLast() < 0))
                 .isPresent();
     }
 
-    /** Returns the integer results of a CASE that can only take a later branch for the user. */
+    /** Returns the integer results among which a CASE can only take a later one, or null, for the user. */
     private Optional<List<Long>> findBranchValues(Expression expression) {
         if (!(removeCasts(expression) instanceof Call call && call.name().equals(Operators.CASE))) {
             return Optional.empty();
         }
+        List<Expression> arguments = call.arguments();
+        while (arguments.size() > 1
+                && findEffect(arguments.getFirst()) == Effect.NONE
+                && findEffect(arguments.get(1)) == Effect.NONE) {
+            arguments = arguments.subList(2, arguments.size());
+        }
+        if (arguments.size() == 3 && isAbsenceTest(arguments.getFirst())) {
+            arguments = List.of(Expression.TRUE, arguments.getLast(), arguments.get(1));
+        }
+        if (removeCasts(arguments.getLast()) instanceof Expression.Literal last && Value.isNull(last.value())) {
+            arguments = arguments.subList(0, arguments.size() - 1);
+        }
         List<Long> values = new ArrayList<>();
-        for (List<Expression> branch : Lists.partition(call.arguments(), 2)) {
+        for (List<Expression> branch : Lists.partition(arguments, 2)) {
             if (!(findEffect(branch.getFirst()).isSafeCondition()
                     && removeCasts(branch.getLast())
                             instanceof Expression.Literal(var _, Value.LongValue(long value)))) {
@@ -626,7 +641,7 @@ final class ExclusionFinder {
         return findEffect(symbol).isChosen()
                 && findEffect(symbol) != Effect.MAXIMUM
                 && lineage.showsHiddenColumn(symbol)
-                && lineage.mayTestForMatch(symbol);
+                && !lineage.isCopyOfHiddenColumn(symbol);
     }
 
     private static boolean isNarrowedOrder(Effect lower, Effect upper) {

@@ -18,9 +18,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Follows the symbols of a rule or a view to the table columns from which they are computed. */
 final class ValueLineage {
@@ -105,6 +107,11 @@ final class ValueLineage {
     boolean readsTableColumn(Expression value) {
         BitSet symbols = findDependencies(List.of(value));
         return symbols.intersects(scannedColumns) || symbols.intersects(restrictedColumns);
+    }
+
+    boolean isCopyOfHiddenColumn(ColumnReference symbol) {
+        return Stream.iterate(symbol.index(), Objects::nonNull, copiedSymbols::get)
+                .anyMatch(hiddenColumns::get);
     }
 
     boolean isReadByCondition(ColumnReference symbol) {
