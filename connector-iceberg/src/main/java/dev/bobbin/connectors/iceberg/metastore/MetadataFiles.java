@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.metastore;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
+import dev.bobbin.connectors.iceberg.MetadataParseBudget;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
@@ -20,6 +21,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Type;
 import tools.jackson.core.JsonParser;
@@ -35,13 +37,17 @@ public final class MetadataFiles {
     private MetadataFiles() {}
 
     public static TableMetadata readMetadata(FileIO io, String location) {
+        InputFile file = io.newInputFile(location);
+        return MetadataParseBudget.parseFile(file, () -> parseMetadata(file));
+    }
+
+    private static TableMetadata parseMetadata(InputFile file) {
         try {
-            return TableMetadataParser.read(io, location);
+            return TableMetadataParser.read(file);
         } catch (ValidationException | IllegalArgumentException _) {
             return TableMetadataParser.fromJson(
-                    location,
-                    detachRetypedSources((ObjectNode)
-                                    MAPPER.readTree(io.newInputFile(location).newStream()))
+                    file.location(),
+                    detachRetypedSources((ObjectNode) MAPPER.readTree(file.newStream()))
                             .toString());
         }
     }

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
+import dev.bobbin.connectors.iceberg.MetadataParseBudget;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.spi.io.ParallelLoader;
@@ -17,6 +18,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 
 /** Finds the schemas of snapshots in a table's metadata files. The earlier files still have expired snapshots and removed schemas. */
 final class MetadataLog {
@@ -64,7 +66,8 @@ final class MetadataLog {
     private Map<Long, Schema> readSchemas(String location) {
         TableMetadata table;
         try {
-            table = TableMetadataParser.read(files, location);
+            InputFile file = files.newInputFile(location);
+            table = MetadataParseBudget.parseFile(file, () -> TableMetadataParser.read(file));
         } catch (RuntimeException e) {
             if (e instanceof BobbinException known
                     && (known.getFailure().retryable()

@@ -81,7 +81,7 @@ class SmallHeapTest extends CatalogFixture {
     @ParameterizedTest
     @ValueSource(strings = {"none", "gzip"})
     void refusesMetadataThatDoesNotFitInTheHeap(String codec) throws Exception {
-        changeAsOtherEngine(table -> addSchemas(table, codec));
+        changeAsOtherEngine(table -> addSchemas(table, codec, 300));
 
         assertThat(runNode("read", properties)).contains(REFUSAL, ".metadata.json");
     }
@@ -94,7 +94,8 @@ class SmallHeapTest extends CatalogFixture {
             addSchemas(
                     backend.registerTable(
                             TableIdentifier.of("s", "t"), getMetadata("t").metadataFileLocation()),
-                    "none");
+                    "none",
+                    300);
 
             assertThat(runNode(
                             "read",
@@ -107,6 +108,18 @@ class SmallHeapTest extends CatalogFixture {
                                     RestCatalogServer.TOKEN)))
                     .contains(REFUSAL);
         }
+    }
+
+    @Test
+    void theCollectorListsManyTablesThatEachFitInTheHeap() throws Exception {
+        first.execute(first.prepareCreate("small", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+        first.commit(first.prepareDrop("small"), Lakehouse.LEADER);
+        changeAsOtherEngine(table -> addSchemas(table, "none", 50));
+        String location = getMetadata("t").metadataFileLocation();
+        useCatalogAsOtherEngine(other -> IntStream.range(0, 16)
+                .forEach(index -> other.registerTable(TableIdentifier.of("s", "copy" + index), location)));
+
+        assertThat(runNode("collect", properties)).contains("Garbage: []");
     }
 
     @Test
@@ -131,8 +144,8 @@ class SmallHeapTest extends CatalogFixture {
         assertThat(runNode("collect", properties)).contains("Garbage: []");
     }
 
-    /** Adds 16 MB of JSON. */
-    private static void addSchemas(Table table, String codec) {
+    /** Each schema has about 50 kB of JSON. */
+    private static void addSchemas(Table table, String codec, int schemaCount) {
         TableOperations operations = ((HasTableOperations) table).operations();
         TableMetadata base = operations.current();
         TableMetadata.Builder builder =
@@ -140,7 +153,7 @@ class SmallHeapTest extends CatalogFixture {
         List<Types.NestedField> fields = IntStream.range(100, 1200)
                 .mapToObj(id -> Types.NestedField.optional(id, "c" + id, Types.LongType.get()))
                 .toList();
-        for (int fieldCount = 800; fieldCount < 1100; fieldCount++) {
+        for (int fieldCount = 800; fieldCount < 800 + schemaCount; fieldCount++) {
             builder.addSchema(new Schema(fields.subList(0, fieldCount)));
         }
         operations.commit(base, builder.build());
@@ -184,6 +197,7 @@ class SmallHeapTest extends CatalogFixture {
                 "-Xmx128m",
                 "-XX:+UseG1GC",
                 "-XX:ActiveProcessorCount=2",
+                "-Djdk.virtualThreadScheduler.parallelism=16",
                 "-XX:+ExitOnOutOfMemoryError",
                 "--add-modules=jdk.incubator.vector",
                 "--add-opens=java.base/java.io=ALL-UNNAMED",
