@@ -26,6 +26,7 @@
   collector, also that of 0.4.0, already looks. They then cancel the owner's passes, as within a cluster. A statement that is never committed removes its list. `OtherClusterTest` shows it.
 - **A data directory outside the location:** An independent tester found that the collector missed a list there. It now reads those above every directory whose claim it checks, also by
   real paths, and the backup those above the data directory (`theOwnerKeepsAnImportedFileInAClaimedDataDirectory`).
+- **Copied files:** That tester also saw that files which the import copies were listed. They no longer are (`aFileThatIsCopiedIsNotListed`).
 - **Cost of that fix:** Each such commit lists `.bobbin-claims` in every directory above its files; not timed. The owner's erasure needs the deletion of the list, which
   its warning names. A local list is written only by the user who owns the claims, since a directory of root would fail the owner's own drops.
 - **Proof for the rest:** Another engine, an earlier release, a copy of a database and a cluster that may only read write nothing that the owner can read. Take two

@@ -77,17 +77,28 @@ public final class ChangeGarbage {
         if (!files.isEmpty()) {
             SnapshotChange write = (SnapshotChange) change;
             collector.protectImportedFiles(key, write.table().name(), write.directory(), files);
-            new ForeignLists(recorder).addFiles(key, files);
+            new ForeignLists(recorder).addFiles(key, listUncopiedFiles(change));
         }
     }
 
     private static List<String> listImportedFiles(CatalogChange change) {
-        List<ExternalFile> files = switch (change) {
+        return Lists.transform(listExternalFiles(change), file -> file.entry().location());
+    }
+
+    /** Returns the imported files that the table refers to after the commit. */
+    private static List<String> listUncopiedFiles(CatalogChange change) {
+        return listExternalFiles(change).stream()
+                .filter(file -> !file.isCopied())
+                .map(file -> file.entry().location())
+                .toList();
+    }
+
+    private static List<ExternalFile> listExternalFiles(CatalogChange change) {
+        return switch (change) {
             case AddFiles addition -> addition.files();
             case CreateTable creation -> creation.externalFiles();
             default -> List.of();
         };
-        return Lists.transform(files, file -> file.entry().location());
     }
 
     /** Follows the decision of a commit attempt. */
@@ -203,7 +214,7 @@ public final class ChangeGarbage {
                             case UndropTable undrop
                             when !undrop.table().isDroppedVersion() ->
                                 List.of(undrop.table().metadataLocation());
-                            default -> listImportedFiles(change);
+                            default -> listUncopiedFiles(change);
                         });
         if (!listImportedFiles(change).isEmpty()) {
             collector.releaseImportedFiles(key, listImportedFiles(change));

@@ -13,6 +13,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -145,6 +146,19 @@ class OtherClusterTest extends CatalogFixture {
         other.execute(prepareAdoption(procedure));
 
         assertThat(other.readRows("u")).hasSize(4);
+    }
+
+    /** The workers copy a file that has timestamps in milliseconds, so the table never refers to it. */
+    @Test
+    void aFileThatIsCopiedIsNotListed() throws IOException {
+        dataFile = warehouse.resolve("milliseconds.parquet");
+        DuckDb.writeParquet(
+                dataFile, "SELECT 1::BIGINT AS id, '2024-06-01'::TIMESTAMP_MS AS \"at\"", "COMPRESSION zstd");
+        List<Boolean> hasLists = new ArrayList<>();
+
+        var _ = other.commit(prepareAdoption("add_files"), () -> hasLists.add(Files.exists(getListDirectory())));
+
+        assertThat(hasLists).containsOnly(false);
     }
 
     /** The catalogs of a claiming cluster are visible to the collector, so a list would only prevent an erasure. */
