@@ -8,12 +8,12 @@ import java.io.InputStream;
 import java.util.zip.GZIPInputStream;
 
 /**
- * Refuses a table's or view's metadata file that a commit could not parse and rewrite within the heap. The factors are measured; see
+ * Refuses a table's or view's metadata file that cannot be parsed within the heap. The factors are measured; see
  * journal/bugs/large-iceberg-metadata-restarts-coordinators.md.
  */
 final class MetadataSizeLimit {
-    private static final long HEAP_BYTES_PER_BYTE = 13;
-    private static final long HEAP_BYTES_PER_OBJECT = 1100;
+    private static final long HEAP_BYTES_PER_BYTE = 7;
+    private static final long HEAP_BYTES_PER_OBJECT = 550;
     private static final int BUFFER_BYTES = 8192;
 
     private MetadataSizeLimit() {}
@@ -54,7 +54,7 @@ final class MetadataSizeLimit {
         if (heapBytes > maxBytes) {
             throw new BobbinException(
                     StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
-                    "Metadata file %s is too large for a heap of %d MB. Raise the coordinators' heap, or remove the table's old snapshots and schemas"
+                    "Metadata file %s is too large for a heap of %d MB. Raise the coordinators' heap"
                             .formatted(location, maxBytes >> 20));
         }
     }

@@ -12,6 +12,7 @@ import dev.bobbin.spi.write.TableAlteration;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +43,9 @@ class SmallHeapTest extends CatalogFixture {
     private static final String REFUSAL = "GENERIC_INSUFFICIENT_RESOURCES";
     private static final String SUCCESS = "The action has succeeded";
 
+    /** Stands for a coordinator's queries and caches. */
+    private static final int OTHER_STATE_BYTES = 48 << 20;
+
     SmallHeapTest() {
         super("iceberg-jdbc");
     }
@@ -58,13 +62,25 @@ class SmallHeapTest extends CatalogFixture {
             try {
                 switch (arguments[0]) {
                     case "read" -> lake.readRows("t");
+                    case "insert" -> {
+                        byte[] otherState = new byte[OTHER_STATE_BYTES];
+                        try {
+                            for (int id = 4; id < 7; id++) {
+                                lake.execute(lake.writeRows(
+                                        lake.catalog().beginInsert("f".repeat(31) + id, "s", "t", null),
+                                        createRows(id, id + 1)));
+                            }
+                        } finally {
+                            Reference.reachabilityFence(otherState);
+                        }
+                    }
                     case "comment" ->
                         lake.execute(Write.of(lake.catalog()
                                 .beginAlterTable(
                                         "f".repeat(32),
                                         "s",
                                         "t",
-                                        new TableAlteration.SetComment(null, "{".repeat(200_000)))));
+                                        new TableAlteration.SetComment(null, "{".repeat(300_000)))));
                     default -> {
                         lake.collectGarbage();
                         System.out.println("Garbage: " + lake.listGarbage());
@@ -120,6 +136,22 @@ class SmallHeapTest extends CatalogFixture {
                 .forEach(index -> other.registerTable(TableIdentifier.of("s", "copy" + index), location)));
 
         assertThat(runNode("collect", properties)).contains("Garbage: []");
+    }
+
+    @Test
+    void readsATableWhoseMetadataIsTooLargeForACommit() throws Exception {
+        changeAsOtherEngine(table -> addSchemas(table, "none", 90));
+
+        assertThat(runNode("read", properties)).contains(SUCCESS);
+    }
+
+    /** The metadata is at over 90% of the limit. The outcome depends on the timing of the garbage collector. */
+    @Test
+    @ExpectedFailure(value = "large-iceberg-metadata-restarts-coordinators", isIntermittent = true)
+    void aCommitBelowTheLimitExhaustsNoHeap() throws Exception {
+        changeAsOtherEngine(table -> addSchemas(table, "none", 155));
+
+        assertThat(runNode("insert", properties)).containsAnyOf(SUCCESS, REFUSAL);
     }
 
     @Test
