@@ -59,3 +59,17 @@ queries had the right rows.
 
 The ratio of the medians is 1.04, and those of the three pairs are 0.98, 1.11 and 0.84, so the runs are too noisy to show a cost or a gain.
 The processors waited between 0.4 and 48 s for their host in a run.
+
+## The fixes since 0.4.0 together
+
+Release 0.4.0 (0d2d0a22) and commit 6df094b0 ran the main job alternately, with the machine and the [method](where-the-time-goes.md) of its profile,
+but with `--scale 50`. Each run spooled 2.69 GB, returned DuckDB's rows, and recomputed no saved task.
+
+| In the order of the runs | Release 0.4.0 | 6df094b0 |
+|---|---|---|
+| No faults | 8.79, 6.35, 9.01 s | 6.30, 7.85, 6.65 s |
+| Standard fault mix | 6.16, 6.61, 9.53 s | 7.28, 11.50, 7.93 s |
+| CPU time of the tasks, no faults | 82, 85, 93 s | 84, 85, 79 s |
+
+The ratio of the medians is 0.76 without faults and 1.20 with them. Both medians of 6df094b0 lie within the range of 0.4.0, so the runs are too noisy to
+show a cost or a gain. The processors waited between 9 and 251 s for their host in a run.
