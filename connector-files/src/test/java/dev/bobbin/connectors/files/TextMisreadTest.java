@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
+import com.sun.management.ThreadMXBean;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.LocalStorage;
@@ -14,15 +15,19 @@ import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.io.MountChecks;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -249,6 +254,21 @@ class TextMisreadTest extends TextTableFixture {
     void refusesLateValuesThatWouldBeOrderedAsText(String values) throws IOException {
         writeFile("a.csv", "id;note\n" + "1;\n".repeat(50_000) + "2;" + values.replace("~", "\n2;") + "\n");
         assertThatThrownBy(this::readRows).hasMessageContainingAll("column note", "_schema.json");
+    }
+
+    /** The rows have 19,000,000 null fields in 70 kB. */
+    @Test
+    @ExpectedFailure("null-struct-sample-restarts-leaders")
+    void boundsTheHeapOfASampleOfNullStructs() throws IOException {
+        String struct =
+                IntStream.range(0, 1900).mapToObj("\"f%d\": 1"::formatted).collect(Collectors.joining(",", "{", "}"));
+        writeFile(
+                "a.jsonl", "{\"v\": [" + struct + "]}\n" + ("{\"v\": [" + "null,".repeat(1999) + "null]}\n").repeat(5));
+        Table table = Scans.getTable(createCatalog(), "s", "t");
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getTotalThreadAllocatedBytes();
+        assertThat(table.getSample(table.getColumns()).rowCount()).isEqualTo(6);
+        assertThat(threads.getTotalThreadAllocatedBytes() - startBytes).isLessThan(128 << 20);
     }
 
     @Test

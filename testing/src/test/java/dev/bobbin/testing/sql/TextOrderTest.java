@@ -1,6 +1,7 @@
 package dev.bobbin.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Strings;
@@ -10,6 +11,7 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.formats.text.NestedValueCounter;
 import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -299,6 +302,19 @@ class TextOrderTest {
         int elementCount = Math.toIntExact(NestedValueCounter.MAX_COUNT / 95);
         writeFile("a.jsonl", "{\"v\": [%s{\"a\": %s}]}".formatted((element + ",").repeat(elementCount), struct));
         assertThatThrownBy(() -> executeQuery("SELECT cardinality(v) FROM t")).hasMessageContaining("nested values");
+    }
+
+    /** The vectors of this row take about a sixteenth of the heap. */
+    @Test
+    @ExpectedFailure("json-row-with-optional-structs-is-refused")
+    void readsALongArrayOfObjectsWithOptionalStructs() throws IOException {
+        String struct =
+                IntStream.range(0, 10).mapToObj("\"f%d\": 1"::formatted).collect(Collectors.joining(",", "{", "}"));
+        String events = LongStream.range(0, NestedValueCounter.MAX_COUNT / 100)
+                .mapToObj(index -> "{\"kind%d\": %s}".formatted(index % 30, index < 30 ? struct : "{}"))
+                .collect(Collectors.joining(","));
+        writeFile("a.jsonl", "{\"events\": [%s]}".formatted(events));
+        assertThatCode(() -> executeQuery("SELECT cardinality(events) FROM t")).doesNotThrowAnyException();
     }
 
     @Test
