@@ -33,3 +33,6 @@
   runs that differ only in such a registration. The owner has the same inputs in both, so it deletes in both or in neither, and `purge_garbage` must delete in the one without.
 - **Not covered:** A cluster that runs as another user has no safe way to write. Before a claim exists, the only place that a later owner reads is the table's own directory, which
   a registration promises to leave unchanged. For files from several claimed directories in one statement, no attempt was made: it needs a listing in every partition's directory.
+- **A running deletion outside the owner's location (open):** An independent tester found that an import then succeeds, and loses its file. The owner's passes and records are in its catalog's
+  location, to which nothing in another claimed directory leads. No attempt was made; the claim would have to name that location.
+  `OtherClusterTest.anImportFailsIfADeletionOutsideTheOwnersLocationHasBegun` is expected to fail.

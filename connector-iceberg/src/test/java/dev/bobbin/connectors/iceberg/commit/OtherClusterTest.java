@@ -13,6 +13,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -80,18 +81,7 @@ class OtherClusterTest extends CatalogFixture {
 
     @Test
     void theOwnerKeepsAnImportedFileInAClaimedDataDirectory() throws IOException {
-        Path directory = Files.createDirectory(root.resolve("data"));
-        Lakehouse.claimDirectory(Lakehouse.OWNER, directory);
-        TableMetadata table = getMetadata("flat");
-        Files.writeString(
-                Path.of(IcebergLocations.normalize(table.metadataFileLocation())),
-                TableMetadataParser.toJson(table)
-                        .replace(
-                                "\"properties\":{",
-                                "\"properties\":{\"write.data.path\":\"%s/flat\",".formatted(directory)));
-        first = Lakehouse.connect(properties);
-        first.execute(first.prepareInsert("flat", createRows(4, 5)));
-        dataFile = Lakehouse.listFiles(directory, ".parquet").getFirst();
+        insertIntoClaimedDataDirectory();
         other.execute(prepareAdoption("add_files"));
 
         first.execute(first.prepareDrop("flat"));
@@ -105,20 +95,9 @@ class OtherClusterTest extends CatalogFixture {
     @CsvSource({"register_table, true", "register_table, false", "add_files, true", "add_files, false"})
     void eitherTheStatementOrTheOwnersDeletionFails(String procedure, boolean hasDeletionBegun) {
         Write adoption = prepareAdoption(procedure);
-        first.commit(first.prepareDrop("flat"), LEADER);
-        List<CommitResult> results = new ArrayList<>();
-        CommitFence commitOnce = pauseOnce(() -> results.add(other.commit(adoption, LEADER)));
-        String file = hasDeletionBegun ? dataFile.toString() : ".bobbin-deletion-probe";
 
-        connectWith(
-                        interceptStorage(call -> {
-                            if (call.startsWith("deleteFiles") && call.contains(file)) {
-                                commitOnce.checkLeadership();
-                            }
-                        }),
-                        new RetentionClock(InstantSource.system(), Ticker.systemTicker(), Duration.ZERO),
-                        () -> {})
-                .collectGarbage();
+        List<CommitResult> results =
+                commitDuringDeletion(adoption, hasDeletionBegun ? dataFile.toString() : ".bobbin-deletion-probe");
 
         if (hasDeletionBegun) {
             assertThat(results).singleElement().asString().contains("whose deletion has begun");
@@ -126,6 +105,16 @@ class OtherClusterTest extends CatalogFixture {
             assertThat(results).singleElement().isInstanceOf(CommitResult.Committed.class);
             assertThat(other.readRows("u")).hasSize(4);
         }
+    }
+
+    @Test
+    @ExpectedFailure("registration-in-invisible-catalog")
+    void anImportFailsIfADeletionOutsideTheOwnersLocationHasBegun() throws IOException {
+        insertIntoClaimedDataDirectory();
+
+        List<CommitResult> results = commitDuringDeletion(prepareAdoption("add_files"), dataFile.toString());
+
+        assertThat(results).singleElement().asString().contains("whose deletion has begun");
     }
 
     @Test
@@ -170,6 +159,39 @@ class OtherClusterTest extends CatalogFixture {
         other.execute(prepareAdoption(procedure));
 
         assertThat(getListDirectory()).doesNotExist();
+    }
+
+    private void insertIntoClaimedDataDirectory() throws IOException {
+        Path directory = Files.createDirectory(root.resolve("data"));
+        Lakehouse.claimDirectory(Lakehouse.OWNER, directory);
+        TableMetadata table = getMetadata("flat");
+        Files.writeString(
+                Path.of(IcebergLocations.normalize(table.metadataFileLocation())),
+                TableMetadataParser.toJson(table)
+                        .replace(
+                                "\"properties\":{",
+                                "\"properties\":{\"write.data.path\":\"%s/flat\",".formatted(directory)));
+        first = Lakehouse.connect(properties);
+        first.execute(first.prepareInsert("flat", createRows(4, 5)));
+        dataFile = Lakehouse.listFiles(directory, ".parquet").getFirst();
+    }
+
+    /** Drops {@code flat}, and commits {@code adoption} just before the owner deletes {@code file}. */
+    private List<CommitResult> commitDuringDeletion(Write adoption, String file) {
+        first.commit(first.prepareDrop("flat"), LEADER);
+        List<CommitResult> results = new ArrayList<>();
+        CommitFence commitOnce = pauseOnce(() -> results.add(other.commit(adoption, LEADER)));
+
+        connectWith(
+                        interceptStorage(call -> {
+                            if (call.startsWith("deleteFiles") && call.contains(file)) {
+                                commitOnce.checkLeadership();
+                            }
+                        }),
+                        new RetentionClock(InstantSource.system(), Ticker.systemTicker(), Duration.ZERO),
+                        () -> {})
+                .collectGarbage();
+        return results;
     }
 
     private void connectAs(String cluster) {
