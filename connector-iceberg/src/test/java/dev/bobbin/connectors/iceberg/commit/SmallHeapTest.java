@@ -44,7 +44,7 @@ class SmallHeapTest extends CatalogFixture {
     private static final String SUCCESS = "The action has succeeded";
 
     /** Stands for a coordinator's queries and caches. */
-    private static final int OTHER_STATE_BYTES = 48 << 20;
+    private static final int OTHER_STATE_BYTES = 80 << 20;
 
     SmallHeapTest() {
         super("iceberg-jdbc");
@@ -145,9 +145,9 @@ class SmallHeapTest extends CatalogFixture {
         assertThat(runNode("read", properties)).contains(SUCCESS);
     }
 
-    /** The metadata is at over 90% of the limit. The outcome depends on the timing of the garbage collector. */
+    /** The metadata is at over 90% of the limit. Its parsed form alone exceeds what the other state leaves. */
     @Test
-    @ExpectedFailure(value = "large-iceberg-metadata-restarts-coordinators", isIntermittent = true)
+    @ExpectedFailure("large-iceberg-metadata-restarts-coordinators")
     void aCommitBelowTheLimitExhaustsNoHeap() throws Exception {
         changeAsOtherEngine(table -> addSchemas(table, "none", 155));
 
