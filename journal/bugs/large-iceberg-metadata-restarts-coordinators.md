@@ -21,6 +21,7 @@
 - **Several files at once:** An independent tester found that a purge restarted three coordinators with twelve tables at 30% of the limit, since a listing parses 32 files at once. Files over a
   1,024th of the heap now share half of it (`MetadataParseBudget`), so they wait for each other, also while one's storage hangs. The test is `theCollectorListsManyTablesThatEachFitInTheHeap`.
 - **Still open below the limit:** A commit can exhaust the heap from about half of the limit, and with many nested fields somewhat earlier. `aCommitBelowTheLimitExhaustsNoHeap` is expected to fail.
+- **Reads of several tables:** An independent tester found that `information_schema.columns` restarts a coordinator with four tables at 93% of the limit. No attempt was made, and it has no test of its own.
 - **Still open in REST catalogs:** The library's REST client reads and parses a response itself. No attempt was made there: the answer to a commit has the metadata too, so a limit would hide the outcome of a
   commit that has succeeded.
 - **Test:** `SmallHeapTest.refusesMetadataThatDoesNotFitInTheHeap` and `noCommitMakesATableUnreadable`. `refusesMetadataOfARestCatalogThatDoesNotFitInTheHeap` is expected to fail.
