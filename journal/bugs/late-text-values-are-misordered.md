@@ -19,3 +19,6 @@
   A split that meets a number in a text column reads its file up to the first ordinary text.
   The splits have a new component, within the format `plan` 6.
 - **Test:** `LateTextOrderTest`, and `UnreadableHiddenValueTest.valueThatWouldBeMisorderedFailsOnlyForItsUser`.
+- **Open:** That last limit can misorder rows silently, as with `02:30:00Z` in one file and `02:30:00.5Z` in another. Refusing the order of every column without
+  inspected values is the second failed attempt above. Comparing the splits would need their states on the coordinator, and was not attempted.
+  `LateTextOrderTest.failsTheOrderOfLateTimestampsWhoseFormatDiffersBetweenFiles` is expected to fail.

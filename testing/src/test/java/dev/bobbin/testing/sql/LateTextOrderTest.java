@@ -9,6 +9,7 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -177,6 +178,17 @@ class LateTextOrderTest {
         assertThatThrownBy(() -> executeQuery(sql)).hasMessageContainingAll("line 1002: cannot order", "markers");
         writeJson(field, "\"NA\"", "9~\"10\"");
         assertThat(executeQuery(sql)).isEqualTo(executeQuery("VALUES 'NA'"));
+    }
+
+    /** As text, the earlier timestamp is the greater one. */
+    @Test
+    @ExpectedFailure("late-text-values-are-misordered")
+    void failsTheOrderOfLateTimestampsWhoseFormatDiffersBetweenFiles() throws IOException {
+        writeCsv("", "2024-10-28T02:30:00Z");
+        Files.writeString(
+                root.resolve("s/t/00.csv"),
+                Files.readString(root.resolve("s/t/0.csv")).replace(":00Z", ":00.5Z"));
+        assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t")).hasMessageContaining("cannot order");
     }
 
     @Test
