@@ -3,8 +3,8 @@ package dev.bobbin.testing.gateway;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.cli.local.LocalNode;
 import dev.bobbin.cli.node.Role;
+import dev.bobbin.core.result.ResultEncoder;
 import dev.bobbin.http.Json;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.testing.ProcessCluster;
@@ -15,7 +15,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -128,9 +127,8 @@ class LargeResultIT {
                         response.headers().allValues("Content-Encoding").contains("gzip"));
     }
 
-    /** The gateway has no budget for a second copy, which it would read from the spool before it asks the leader for the page. */
     @Test
-    void anOversizedSegmentIsReadOnlyByTheLeader() throws Exception {
+    void downloadsAnOversizedSegment() throws Exception {
         String columns = IntStream.range(0, 16)
                 .mapToObj(
                         "array_join(transform(sequence(1, 10000), n -> to_base64(sha512(to_big_endian_64(n * 100 + r_regionkey + %d)))), '')"
@@ -146,26 +144,10 @@ class LargeResultIT {
             parseBody(response).path("data").path("segments").forEach(segments::add);
         }
         JsonNode segment = segments.getFirst();
-        // The first download loads classes.
-        int sizeBytes = fetchSegment(segment, segment).body().length;
-        long initialBytes = countSpoolReadBytes();
 
-        assertThat(fetchSegment(segment, segment).body()).hasSize(sizeBytes);
-
-        assertThat(countSpoolReadBytes() - initialBytes).isLessThan(sizeBytes * 3L / 2);
-    }
-
-    private static long countSpoolReadBytes() throws IOException {
-        long sizeBytes = 0;
-        for (LocalNode node : cluster.getNodes(Role.SPOOL)) {
-            for (long pid : node.getProcess().findHandle().map(ProcessHandle::pid).stream()
-                    .toList()) {
-                sizeBytes += Long.parseLong(Files.readAllLines(Path.of("/proc/" + pid + "/io"))
-                        .getFirst()
-                        .replace("rchar: ", ""));
-            }
-        }
-        return sizeBytes;
+        assertThat(fetchSegment(segment, segment).body())
+                .hasSize(segment.requiredAt("/metadata/segmentSize").asInt())
+                .hasSizeGreaterThan(3 * ResultEncoder.TARGET_PAGE_BYTES);
     }
 
     private static List<HttpResponse<byte[]>> runQuery(String... headers) throws Exception {

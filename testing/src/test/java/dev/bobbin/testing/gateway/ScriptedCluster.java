@@ -246,12 +246,12 @@ final class ScriptedCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<SavedPartition> locatePage(QueryId queryId, long pageIndex) {
-            throw new AssertionError("No scripted result is in the spool");
+            return callQuery(queryId, query -> completedFuture(query.pageLocation));
         }
 
         @Override
         public CompletableFuture<Void> acknowledgePage(QueryId queryId, long readerId, long pageIndex) {
-            throw new AssertionError("No scripted result is in the spool");
+            throw new AssertionError("No scripted segment is acknowledged");
         }
 
         @Override

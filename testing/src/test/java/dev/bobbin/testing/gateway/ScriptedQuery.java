@@ -19,6 +19,7 @@ import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.StatementEffect;
+import dev.bobbin.spool.SavedPartition;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -65,6 +66,8 @@ final class ScriptedQuery {
     volatile Failure lookupFailure;
     /** If set, every read of a page fails with it. */
     volatile Failure pageFailure;
+    /** If set, where the spool has the result's only page. The leader never reads it. */
+    volatile SavedPartition pageLocation;
 
     private final byte[] slugKey = UUID.randomUUID().toString().getBytes(UTF_8);
     private final List<String> words;
@@ -174,7 +177,15 @@ final class ScriptedQuery {
 
     private QueryResult getResult() {
         return switch (words.getFirst()) {
-            case "pages" -> new QueryResult(COLUMNS, Long.parseLong(words.get(1)), null, null);
+            case "pages" ->
+                new QueryResult(
+                        COLUMNS,
+                        Long.parseLong(words.get(1)),
+                        null,
+                        null,
+                        List.of(),
+                        false,
+                        pageLocation == null ? 0 : pageLocation.object().sizeBytes());
             case "INSERT" -> new QueryResult(List.of(), 0, "INSERT", null);
             case "CALL" -> new QueryResult(List.of(), 0, "CALL", null);
             case "ALTER" ->
