@@ -49,7 +49,8 @@ record PostgresCatalog(String name, PostgresDatabase database, PostgresTypes typ
                                     schema,
                                     table,
                                     RecordCodec.encode(found.get().relation())),
-                            metadata.listAncestors(found.get())));
+                            metadata.listAncestors(found.get()),
+                            found.get().misorderedColumnNames()));
         });
     }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -66,10 +67,11 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                 UNION SELECT inhparent FROM pg_catalog.pg_inherits JOIN ancestors ON inhrelid = id)
             SELECT nspname, relname FROM ancestors JOIN pg_catalog.pg_class c ON c.oid = id JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace""";
 
-    /** A domain has its base type. */
+    /** A domain has its base type. The quantities are numbers, times and intervals; {@code regclass} and its like print names. */
     private static final String COLUMNS = """
             SELECT attname, CASE WHEN base.typnamespace = 'pg_catalog'::regnamespace THEN base.typname ELSE '' END AS type_name,
                 greatest(atttypmod, declared.typtypmod) AS modifier, base.typtype = 'e' AS is_enum,
+                base.typcategory IN ('N', 'D', 'T') AND base.typname !~ '^reg' AS is_quantity,
                 coalesce(collisdeterministic, true) AS is_deterministic, attnotnull, col_description(attrelid, attnum) AS comment
             FROM pg_catalog.pg_attribute
             JOIN pg_catalog.pg_type declared ON declared.oid = atttypid
@@ -87,10 +89,14 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
     static final String LOCK_TIMEOUT_STATE = "55P03";
     private static final long LOCKED_TABLE_ROW_COUNT = 1_000_000;
 
-    /** @param id the relation's OID */
-    record Description(String id, PostgresRelation relation, TableDefinition definition) {}
+    /**
+     * @param id the relation's OID
+     * @param misorderedColumnNames the columns of numbers, times or intervals that are read as text
+     */
+    record Description(
+            String id, PostgresRelation relation, TableDefinition definition, Set<String> misorderedColumnNames) {}
 
-    private record Attribute(PostgresColumn column, ColumnDefinition definition) {}
+    private record Attribute(PostgresColumn column, ColumnDefinition definition, boolean isMisordered) {}
 
     private interface RowMapper<T> {
         T mapRow(ResultSet row) throws SQLException;
@@ -165,7 +171,11 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                                                 .map(Attribute::definition)
                                                 .toList(),
                                         row.getString(3),
-                                        Collections.emptySortedMap())),
+                                        Collections.emptySortedMap()),
+                                attributes.stream()
+                                        .filter(Attribute::isMisordered)
+                                        .map(attribute -> attribute.definition().name())
+                                        .collect(Collectors.toUnmodifiableSet())),
                         id)
                 .stream()
                 .findFirst()
@@ -195,7 +205,8 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                         type.isPresent() ? quoteName(name) : formatAsText(quoteName(name)),
                         row.getBoolean("is_deterministic")),
                 new ColumnDefinition(
-                        column.name(), column.type(), !row.getBoolean("attnotnull"), row.getString("comment"))));
+                        column.name(), column.type(), !row.getBoolean("attnotnull"), row.getString("comment")),
+                type.isEmpty() && row.getBoolean("is_quantity")));
     }
 
     /** Gives the text that PostgreSQL's clients get. A cast can differ, as that of {@code inet} adds a prefix length. */

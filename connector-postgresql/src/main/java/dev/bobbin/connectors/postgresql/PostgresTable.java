@@ -18,6 +18,7 @@ import dev.bobbin.spi.split.SplitSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** A table or a view with the offers that it has accepted. Its estimates are PostgreSQL's own, so planning reads none of its rows. */
@@ -25,15 +26,22 @@ final class PostgresTable implements Table {
     /** Bounds the estimate of a view with cross joins. */
     private static final long MAX_ROW_COUNT = 1L << 40;
 
+    private static final String ORDER_ERROR =
+            "its type in PostgreSQL is unsupported, so its numbers, times or intervals are read as text, which has another order."
+                    + " Convert the values with CAST, here or in a view of the database, or set the catalog's decimal-default-scale for a numeric";
+
     private final PostgresCatalog catalog;
     private final TableHandle handle;
     private final List<Ancestor> ancestors;
+    private final Set<String> misorderedColumnNames;
     private final PostgresQuery query;
     private final Supplier<Long> rowCount;
     private final Supplier<Map<String, ColumnStatistics>> statistics;
 
-    PostgresTable(PostgresCatalog catalog, TableHandle handle, List<Ancestor> ancestors) {
+    PostgresTable(
+            PostgresCatalog catalog, TableHandle handle, List<Ancestor> ancestors, Set<String> misorderedColumnNames) {
         this.ancestors = ancestors;
+        this.misorderedColumnNames = misorderedColumnNames;
         this.catalog = catalog;
         this.handle = handle;
         query = PostgresQuery.create(handle);
@@ -77,6 +85,11 @@ final class PostgresTable implements Table {
     @Override
     public List<Column> getColumns() {
         return query.columns().stream().map(PostgresColumn::column).toList();
+    }
+
+    @Override
+    public Map<List<Integer>, String> getOrderErrors(Column column) {
+        return misorderedColumnNames.contains(column.name()) ? Map.of(List.of(), ORDER_ERROR) : Map.of();
     }
 
     @Override
@@ -126,7 +139,7 @@ final class PostgresTable implements Table {
     }
 
     private Table withPushdown(Pushdown pushdown) {
-        return new PostgresTable(catalog, handle.withPushdown(pushdown), ancestors);
+        return new PostgresTable(catalog, handle.withPushdown(pushdown), ancestors, misorderedColumnNames);
     }
 
     @Override

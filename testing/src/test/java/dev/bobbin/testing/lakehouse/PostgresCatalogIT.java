@@ -23,6 +23,7 @@ import dev.bobbin.spi.combined.CombinedTable;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.split.SplitListing;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
 import dev.bobbin.testing.process.PostgresServer;
@@ -87,6 +88,9 @@ class PostgresCatalogIT {
             CREATE VIEW "Mixed"."Other""Types" AS SELECT '{"b": 1, "a": [2]}'::json AS "Document", '{1, NULL}'::int[] AS items, '{"a,{b", NULL}'::text[] AS words,
                 '01:02:03.000004'::time AS time, 1.50::numeric AS number, 1200::numeric(2, -2) AS hundreds, '10.0.0.0/8'::cidr AS network, '2020-01-01 00:00+02'::timestamptz AS zoned;
             CREATE VIEW invalid AS SELECT 'NaN'::numeric(5) AS a, 'infinity'::date AS b, '-infinity'::timestamptz AS c, '24:00'::time AS d, '{{1}}'::int[] AS e;
+            CREATE DOMAIN net_price AS price;
+            CREATE VIEW quantities AS SELECT n AS amount, n::numeric(50, 2) AS wide, n::net_price AS net, n::money AS cash, n * interval '1 day' AS delay,
+                '12:00+00'::timetz + n * interval '1 s' AS opening, 't'::regclass AS source, '10.0.0.1'::inet AS address FROM (VALUES (9.5), (1200), (85), (9.50)) v(n);
             CREATE VIEW slow AS SELECT pg_sleep(3600)::text AS value;
             CREATE VIEW snapshot AS SELECT n, pg_backend_pid() || ' ' || now() AS transaction FROM generate_series(1, 3) n;
             CREATE ROLE reader LOGIN;
@@ -326,6 +330,47 @@ class PostgresCatalogIT {
                 .contains("number decimal(38,1)")
                 .doesNotContain("network");
         assertThat(Scans.readRows(catalog, table, "number")).containsExactly(List.of(Value.of(BigInteger.valueOf(15))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"amount", "wide", "net", "cash", "delay", "opening"})
+    void refusesToOrderQuantitiesThatAreReadAsText(String column) {
+        for (String sql : List.of(
+                "SELECT max(%s) FROM quantities",
+                "SELECT count(*) FROM quantities WHERE %s > '100'",
+                "SELECT address FROM quantities ORDER BY %s LIMIT 1")) {
+            assertThatThrownBy(() -> executeQuery(sql.formatted(column)))
+                    .hasMessageContaining("Cannot order or compare column %s of pg.public.quantities", column);
+        }
+    }
+
+    @Test
+    void readsAndConvertsQuantitiesThatAreReadAsText() {
+        assertThat(executeQuery("TABLE quantities")).hasSize(4);
+        assertThat(
+                        executeQuery(
+                                "SELECT max(CAST(amount AS decimal(6, 2))), max(amount || ''), max(source), max(address) FROM quantities WHERE amount <> '85'"))
+                .isEqualTo(executeQuery("SELECT 1200.00, '9.50', 't', '10.0.0.1'"));
+        try (LocalQueryRunner runner = new LocalQueryRunner(loadCatalogs(Map.of("decimal-default-scale", "2")))) {
+            assertThat(executeQuery(runner, "SELECT max(amount) = 1200, count(DISTINCT amount) FROM quantities"))
+                    .isEqualTo(executeQuery("SELECT true, BIGINT '3'"));
+        }
+    }
+
+    @Test
+    void refusesToCopyQuantitiesAsText() throws IOException {
+        try (LocalQueryRunner runner = new LocalQueryRunner(loadCatalogsWithLake())) {
+            executeQuery(runner, "CREATE SCHEMA lake.s");
+            assertThatThrownBy(() -> executeQuery(runner, "CREATE TABLE lake.s.copy AS SELECT amount FROM quantities"))
+                    .hasMessageContaining("Cannot copy column amount of pg.public.quantities");
+        }
+    }
+
+    @Test
+    @ExpectedFailure("postgres-numeric-compares-as-text")
+    void groupsEqualNumbersOfDifferentScales() {
+        assertThat(executeQuery("SELECT count(DISTINCT amount) FROM quantities"))
+                .isEqualTo(executeQuery("SELECT BIGINT '3'"));
     }
 
     @ParameterizedTest
