@@ -43,6 +43,7 @@ final class FakeMetastore implements HiveMetastore {
     final Map<String, String> settings = new HashMap<>();
     final Map<String, String> serdeParameters = new HashMap<>(Map.of("field.delim", ","));
     String viewText = "";
+    String keyType = "int";
     private final Path root;
     private final MetastoreStorage storage;
     private final List<MetastorePartition> partitions = new ArrayList<>();
@@ -58,7 +59,11 @@ final class FakeMetastore implements HiveMetastore {
 
     /** Returns the new directory of the partition. Its value is its number, from 1. */
     Path addPartition(List<String> format, String columns, Map<String, String> partitionParameters) throws IOException {
-        String value = String.valueOf(partitions.size() + 1);
+        return addPartition(String.valueOf(partitions.size() + 1), format, columns, partitionParameters);
+    }
+
+    Path addPartition(String value, List<String> format, String columns, Map<String, String> partitionParameters)
+            throws IOException {
         Path directory = Files.createDirectory(root.resolve(value));
         partitions.add(MetastorePartition.create(
                 List.of(value), createStorage(directory, format, columns), partitionParameters));
@@ -137,7 +142,7 @@ final class FakeMetastore implements HiveMetastore {
                         viewText.isEmpty() ? "EXTERNAL_TABLE" : MetastoreTable.VIEW_TYPE,
                         "owner",
                         storage,
-                        List.of(new MetastoreColumn("day", "int", null)),
+                        List.of(new MetastoreColumn("day", keyType, null)),
                         parameters,
                         viewText))
                 .filter(_ -> database.equals("s") && name.equals("t"));

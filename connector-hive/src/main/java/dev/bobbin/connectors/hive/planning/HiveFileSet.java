@@ -7,8 +7,6 @@ import dev.bobbin.connectors.hive.scan.HiveColumnarFile;
 import dev.bobbin.connectors.hive.scan.HiveFile;
 import dev.bobbin.connectors.hive.scan.HiveTextReader;
 import dev.bobbin.connectors.hive.schema.HiveSchema;
-import dev.bobbin.core.error.BobbinException;
-import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
@@ -18,7 +16,6 @@ import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.table.ColumnarFile;
-import dev.bobbin.formats.table.ColumnarTable;
 import dev.bobbin.formats.text.RowRange;
 import dev.bobbin.metastore.StoredSize;
 import dev.bobbin.plan.expression.Expression;
@@ -135,22 +132,6 @@ final class HiveFileSet {
                 stored.rowCount() > 0 ? (double) stored.rowCount() / stored.sizeBytes() : sampledRowsPerByte;
         return Math.round(rowsPerByte
                 * partition.files().stream().mapToDouble(FileEntry::sizeBytes).sum());
-    }
-
-    List<ColumnarTable.ListedFile> listColumnarFiles() {
-        return files.stream()
-                .map(file -> {
-                    if (!file.format().format().isColumnar()) {
-                        throw new BobbinException(
-                                StandardErrorCode.NOT_SUPPORTED,
-                                "File %s has the format %s, not PARQUET or ORC"
-                                        .formatted(
-                                                file.entry().location(),
-                                                file.format().format()));
-                    }
-                    return new ColumnarTable.ListedFile(file.entry(), footer -> new HiveColumnarFile(file, footer));
-                })
-                .toList();
     }
 
     long getRowCount() {

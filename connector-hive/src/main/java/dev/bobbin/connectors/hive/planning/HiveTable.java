@@ -2,8 +2,11 @@ package dev.bobbin.connectors.hive.planning;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
+import dev.bobbin.connectors.hive.scan.HiveColumnarFile;
+import dev.bobbin.connectors.hive.scan.HiveFile;
 import dev.bobbin.connectors.hive.schema.HiveSchema;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
@@ -57,14 +60,12 @@ public final class HiveTable implements TableContents, ColumnarTable {
         this.schema = schema;
         this.lister = lister;
         this.selection = selection;
-        files = Suppliers.memoize(() -> context.fileSets()
-                .loadFileSet(
-                        context.storage(),
-                        schema,
-                        lister.listFiles(
-                                selection != null
-                                        ? selection
-                                        : lister.selectPartitions(Expression.TRUE, Integer.MAX_VALUE, _ -> true))));
+        files = Suppliers.memoize(
+                () -> context.fileSets().loadFileSet(context.storage(), schema, lister.listFiles(listPartitions())));
+    }
+
+    private List<MetastorePartition> listPartitions() {
+        return selection != null ? selection : lister.selectPartitions(Expression.TRUE, Integer.MAX_VALUE, _ -> true);
     }
 
     @Override
@@ -196,6 +197,21 @@ public final class HiveTable implements TableContents, ColumnarTable {
 
     @Override
     public FileListing listColumnarFiles() {
-        return new FileListing(schema.partitionColumns(), files.get().listColumnarFiles());
+        return new FileListing(
+                schema.partitionColumns(),
+                lister.listFilesWithExactValues(listPartitions()).stream()
+                        .flatMap(partition -> partition.bindFiles(context.storage(), schema).stream())
+                        .map(HiveTable::toListedFile)
+                        .toList());
+    }
+
+    private static ListedFile toListedFile(HiveFile file) {
+        if (!file.format().format().isColumnar()) {
+            throw new BobbinException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "File %s has the format %s, not PARQUET or ORC"
+                            .formatted(file.entry().location(), file.format().format()));
+        }
+        return new ListedFile(file.entry(), footer -> new HiveColumnarFile(file, footer));
     }
 }

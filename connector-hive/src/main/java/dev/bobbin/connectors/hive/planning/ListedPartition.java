@@ -39,6 +39,10 @@ record ListedPartition(
     private static final Pattern BUCKET_FILE =
             Pattern.compile(".*/(?:(0\\d{1,8})_\\d+[^/]*|[^/]*_bucket-(\\d{1,9})(?:[-_.][^/]*)?)");
 
+    ListedPartition withValues(List<Value> newValues) {
+        return new ListedPartition(name, newValues, location, format, storedSize, files);
+    }
+
     List<HiveFile> bindFiles(FileStorage storage, HiveSchema schema) {
         Supplier<Map<String, Instant>> modificationTimes =
                 Suppliers.memoize(() -> PlanningSlot.callBlocking(() -> storage.listAllFiles(location)));

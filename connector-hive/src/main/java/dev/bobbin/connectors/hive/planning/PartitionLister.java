@@ -10,6 +10,7 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
@@ -50,6 +51,8 @@ public final class PartitionLister {
     private static final Pattern DATE_KEY = Pattern.compile("\\d{4}-\\d\\d?-\\d\\d?");
 
     private static final Pattern REPEATED_SLASHES = Pattern.compile("(^\\w+:/)?/+");
+
+    private static final Type NANOSECOND_TIMESTAMP = new TimestampType(9, false);
 
     private interface PartitionQuery<T> {
         List<T> listMatches(
@@ -157,6 +160,40 @@ public final class PartitionLister {
                 return listedPartitions.computeIfAbsent(partition.values(), _ -> listed);
             });
         }
+    }
+
+    /** Lists the files for a table that stores their partition values, whose timestamps must therefore not be rounded. */
+    List<ListedPartition> listFilesWithExactValues(List<MetastorePartition> partitions) {
+        return Streams.zip(
+                        partitions.stream(),
+                        listFiles(partitions).stream(),
+                        (partition, listed) -> listed.withValues(
+                                IntStream.range(0, listed.values().size())
+                                        .mapToObj(key -> getExactValue(
+                                                listed, key, partition.values().get(key)))
+                                        .toList()))
+                .toList();
+    }
+
+    private Value getExactValue(ListedPartition partition, int key, String text) {
+        Value rounded = partition.values().get(key);
+        if (Value.isNull(rounded)
+                || !(schema.partitionColumns().get(key).type() instanceof TimestampType type)
+                || type.precision() > TimestampType.MAX_SHORT_PRECISION) {
+            return rounded;
+        }
+        // The low word of a long timestamp has the digits after the microseconds.
+        if (HiveValues.parsePartitionValue(NANOSECOND_TIMESTAMP, text).orElseThrow() instanceof Value.Int128Value exact
+                && exact.low() == 0) {
+            return Value.of(exact.high());
+        }
+        throw new BobbinException(
+                ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
+                "Partition %s of %s cannot be added, because its value of '%s' has more than 6 fraction digits"
+                        .formatted(
+                                partition.name(),
+                                table.getQualifiedName(),
+                                schema.partitionColumns().get(key).name()));
     }
 
     private ListedPartition listPartition(MetastorePartition partition) {

@@ -32,10 +32,12 @@ import dev.bobbin.spi.io.ParallelLoader;
 import dev.bobbin.spi.write.ProcedureCall;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -155,6 +157,7 @@ public record FileSource(List<Column> columns, List<Column> partitionColumns, Li
         }
         columns.forEach(column -> checkColumn(column, target));
         checkOutsideTable(target);
+        checkDistinctLocations();
         NameMapping mapping =
                 NameMappingParser.fromJson(ImportMappings.ensureMapping(FutureTimes.shiftToPresent(target))
                         .property(TableProperties.DEFAULT_NAME_MAPPING, ""));
@@ -193,6 +196,19 @@ public record FileSource(List<Column> columns, List<Column> partitionColumns, Li
                         StandardErrorCode.TYPE_MISMATCH,
                         "Column '%s' has the type %s, but the source needs %s"
                                 .formatted(column.name(), type, expected));
+            }
+        }
+    }
+
+    /** A snapshot has each location once, so it would lack the rows of all but one of the partitions that share a directory. */
+    private void checkDistinctLocations() {
+        Set<String> locations = new HashSet<>();
+        for (ListedFile file : files) {
+            if (!locations.add(file.entry().location())) {
+                throw new BobbinException(
+                        StandardErrorCode.NOT_SUPPORTED,
+                        "File %s is in several partitions of the source; give each its own location, select one with partition_filter, or copy the rows with INSERT"
+                                .formatted(file.entry().location()));
             }
         }
     }
