@@ -16,6 +16,7 @@ import dev.bobbin.gateway.history.QueryHistory;
 import dev.bobbin.gateway.queue.IssueTime;
 import dev.bobbin.gateway.queue.QueryQueue;
 import dev.bobbin.gateway.queue.QueueOutcome;
+import dev.bobbin.gateway.queue.QueueStore;
 import dev.bobbin.gateway.queue.QueuedQuery;
 import dev.bobbin.gateway.queue.QueuedQueryHandle;
 import dev.bobbin.gateway.routing.ClientStatement;
@@ -48,7 +49,6 @@ import dev.bobbin.http.protocol.SegmentOptions;
 import dev.bobbin.http.protocol.ServerInfo;
 import dev.bobbin.http.protocol.StatementEffect;
 import dev.bobbin.http.protocol.StatementResponse;
-import dev.bobbin.http.protocol.StatementText;
 import dev.bobbin.http.protocol.SubmissionTokens;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -364,21 +364,16 @@ public final class StatementProxy {
     }
 
     /** Any other statement may have committed, or may commit when its cluster returns. */
-    private boolean isKnownRead(Cluster cluster, QueryId queryId) {
+    private boolean isKnownRead(Cluster cluster, QueryId queryId) throws InterruptedException {
         try {
-            return cluster.getLiveQueries()
-                    .find(queryId)
-                    .or(() -> history.find(queryId))
-                    .filter(StatementProxy::isRead)
-                    .isPresent();
+            return Deadline.after(QueueStore.REQUEST_TIMEOUT)
+                    .awaitResult(() -> ReadClassifier.isReadOrResumedRead(
+                            queryId,
+                            runId -> cluster.getLiveQueries().find(runId).or(() -> history.find(runId))))
+                    .orElse(false);
         } catch (StoreUnavailableException | CorruptRecordException _) {
             return false;
         }
-    }
-
-    private static boolean isRead(QuerySummary query) {
-        StatementText.Parts parts = StatementText.splitText(query.sql());
-        return ReadClassifier.isRead(parts.sql(), parts.preparedStatements());
     }
 
     private HttpReply createWaitReply(HttpCall call, String state, String reason, String nextUri) {
@@ -410,7 +405,7 @@ public final class StatementProxy {
         return pendingRequests.hasPendingTombstone(cluster)
                 && cluster.getLiveQueries()
                         .find(queryId)
-                        .filter(StatementProxy::isRead)
+                        .filter(ReadClassifier::isRead)
                         .isEmpty();
     }
 
@@ -418,7 +413,8 @@ public final class StatementProxy {
         return !pendingRequests.hasTriedStore()
                 && cluster.getLiveQueries()
                         .find(queryId)
-                        .filter(query -> query.createdEpochMillis() >= cluster.getCreatedEpochMillis() || isRead(query))
+                        .filter(query -> query.createdEpochMillis() >= cluster.getCreatedEpochMillis()
+                                || ReadClassifier.isRead(query))
                         .isEmpty();
     }
 

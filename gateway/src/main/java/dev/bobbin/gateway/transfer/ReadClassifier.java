@@ -1,9 +1,15 @@
 package dev.bobbin.gateway.transfer;
 
+import dev.bobbin.core.id.QueryId;
+import dev.bobbin.gateway.routing.RuntimeProcedure;
+import dev.bobbin.http.protocol.QuerySummary;
+import dev.bobbin.http.protocol.StatementText;
 import io.trino.grammar.sql.SqlBaseLexer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
@@ -11,6 +17,10 @@ import org.antlr.v4.runtime.Token;
 /** Recognizes the statements that change nothing by their first tokens. Any statement that it does not recognize counts as a write. */
 public final class ReadClassifier {
     private static final int PREFIX_TOKEN_COUNT = 4;
+
+    /** The history also has refused calls of {@code resume_query}, which can form a cycle or a chain of any length. */
+    private static final int MAX_RUN_COUNT = 100;
+
     private static final Set<Integer> QUERY_KEYWORDS = Set.of(
             SqlBaseLexer.SELECT,
             SqlBaseLexer.WITH,
@@ -40,6 +50,36 @@ public final class ReadClassifier {
             SqlBaseLexer.CALL);
 
     private ReadClassifier() {}
+
+    /** Also returns true if {@code queryId} resumes a read of the same user. Returns false if {@code findQuery} lacks one of the runs. */
+    public static boolean isReadOrResumedRead(QueryId queryId, Function<QueryId, Optional<QuerySummary>> findQuery) {
+        return Stream.iterate(
+                        findQuery.apply(queryId),
+                        Optional::isPresent,
+                        run -> run.flatMap(call -> findResumedId(call)
+                                .flatMap(findQuery)
+                                .filter(earlier -> earlier.user().equals(call.user()))))
+                .limit(MAX_RUN_COUNT)
+                .anyMatch(run -> isRead(run.orElseThrow()));
+    }
+
+    private static Optional<QueryId> findResumedId(QuerySummary query) {
+        return findParts(query)
+                .flatMap(parts -> RuntimeProcedure.RESUME_QUERY.findQueryId(parts.sql(), parts.preparedStatements()));
+    }
+
+    public static boolean isRead(QuerySummary query) {
+        return findParts(query)
+                .filter(parts -> isRead(parts.sql(), parts.preparedStatements()))
+                .isPresent();
+    }
+
+    /** Returns empty if the text was split inside its prepared statement, whose remainder can look like a read. */
+    private static Optional<StatementText.Parts> findParts(QuerySummary query) {
+        return Optional.of(StatementText.splitText(query.sql()))
+                .filter(parts -> parts.preparedStatements().isEmpty()
+                        || StatementText.findExecutedName(parts.sql()).isPresent());
+    }
 
     public static boolean isRead(String sql, Map<String, String> preparedStatements) {
         List<Token> tokens = readPrefix(sql);
