@@ -12,3 +12,4 @@
 - **Test:** `SharedPostgresStoreIT.aNewGatewayRelaysNoPollOfAWriteBeforeItsStoredCancellation`.
 - **A flaky test:** `aKillPrecedesThePollOfItsWriteAfterARestartWithoutTheStore` failed once under load. It expected the error from the first poll, which the gateway holds for only 300 ms there, and that gateway's first
   read of the store ended a second after its start. The test now polls to the end, and the write commits at any poll that overtakes the kill, which the earlier one did not detect.
+  With the load of `pending-cancellations-v1.json` removed, all three cases of the new test failed, because the write committed.

@@ -8,4 +8,5 @@
   - After a cluster's loss, a second run would give the client rows of two runs, which P3 forbids, so some error must follow. Calling it `RESULT_LOST` would only hide which fault occurred.
   - To refuse a result before its first page, the leader would need the largest page's encoded size, and the gateways' heap sizes. Streaming such a page would fail the client when a leader stops in mid-page.
 - **Not a deviation:** Status 401 after expired credentials refuses a request, and does not end the query. `GatewaySecurityTest.aReadContinuesWithValidCredentialsAfterStatus401` reads the remaining rows.
+- **Cost:** None, since nothing changed.
 - **Test:** `LostClusterTest.onlyALostResultFailsAReadThatHasDeliveredRows` and `GatewayPageMemoryIT.oversizedPageFailsNoQueryThatHasDeliveredRows` are expected failures.
