@@ -9,8 +9,8 @@
   transaction belongs to its cluster's group, and queues behind that group's statements if the cluster has a limit. The check after a claim counts the other gateways' claims, and a
   gateway releases a claim if the statement keeps waiting. Only a transaction's registration is never withdrawn.
 - **Failed attempts:** Rejected in design: queueing behind every waiting statement of the user. With a full queue, an outage of one group would then refuse statements for the others.
-- **Limit:** A statement needs a slot of its user and one of its group at the same moment, so the user's statements for other groups can keep it waiting until `gateway.queue.timeout`. By the
-  code, that was so before. Reserving the user's slot would let a full or lost group stop that user in all others.
+- **Limit:** A statement needs a slot of its user and one of its group at the same moment, so the user's statements for other groups can
+  [keep it waiting](user-and-cluster-limits-starve-statement.md) until `gateway.queue.timeout`. By the code, that was so before.
 - **Cost:** Only for a user with a limit and a shared store: one more read for a dispatch from the queue. With a shared store, a dispatch that fails costs one more write. The claim of a gateway that
   stops keeps one of the user's slots for 10 s in all groups. Not timed.
 - **Test:** `LimitAcrossRoutesTest`. The cases for the limit and the order failed before the fix. `aStatementThatWaitsForItsGroupDelaysNoOtherRoute` passed before too.

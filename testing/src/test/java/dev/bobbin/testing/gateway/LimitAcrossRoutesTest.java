@@ -12,6 +12,7 @@ import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
 import dev.bobbin.gateway.store.StoredJson;
 import dev.bobbin.gateway.util.Deadline;
+import dev.bobbin.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -188,6 +189,50 @@ class LimitAcrossRoutesTest {
         awaitDispatchPass();
 
         assertThat(isWaiting(route.post(client))).isFalse();
+    }
+
+    @Test
+    void aStatementThatWaitsForAFullGroupDelaysNoOtherRoute() {
+        client.sendForJson("PUT", "/api/v1/clusters/c1", "{\"maxLiveQueries\": 1}");
+        RawClient other = client.withUser("bob");
+        other.poll(other.post("wait"));
+        assertThat(isWaiting(client.post("wait"))).isTrue();
+        awaitDispatchPass();
+
+        assertThat(isWaiting(Route.GROUP.post(client))).isFalse();
+    }
+
+    /** The slots of the user and of cluster c1 become free in turn, and a later statement takes each before the other is free. */
+    @Test
+    @ExpectedFailure("user-and-cluster-limits-starve-statement")
+    void laterStatementsDoNotStarveOneThatNeedsTwoSlots() {
+        client.sendForJson("PUT", "/api/v1/clusters/c1", "{\"maxLiveQueries\": 1}");
+        RawClient sameGroupClient = client.withUser("bob");
+        RawClient sameUserClient = client.withHeader("X-Trino-Routing-Group", "other");
+        JsonNode sameGroupQuery = sameGroupClient.poll(sameGroupClient.post("wait"));
+        JsonNode sameUserQuery = sameUserClient.poll(sameUserClient.post("wait"));
+        JsonNode oldest = client.post("wait");
+
+        for (int round = 0; round < 2; round++) {
+            sameGroupQuery = replaceQuery(sameGroupClient, sameGroupQuery);
+            sameUserQuery = replaceQuery(sameUserClient, sameUserQuery);
+        }
+
+        assertThat(isWaiting(client.poll(oldest))).isFalse();
+    }
+
+    /** Queues a statement, finishes {@code current}, and starts that statement if it leaves the queue. A waiting {@code current} stays. */
+    private JsonNode replaceQuery(RawClient owner, JsonNode current) {
+        if (isWaiting(current)) {
+            return current;
+        }
+        JsonNode next = owner.post("wait");
+        finishQuery(owner, current);
+        awaitDispatchPass();
+        for (int pollCount = 0; pollCount < 10 && isWaiting(next); pollCount++) {
+            next = owner.poll(next);
+        }
+        return owner.poll(next);
     }
 
     /** Queues a statement of another user. The returned action lets it leave, and returns once its registration blocks the dispatch pass. */
