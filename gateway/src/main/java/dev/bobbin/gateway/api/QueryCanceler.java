@@ -111,7 +111,7 @@ public final class QueryCanceler {
             if (reply.isPresent()) {
                 return reply.get();
             }
-            if (lastAttemptDeadline.hasPassed()) {
+            if (lastAttemptDeadline.hasPassed() || deadline.hasPassed()) {
                 return CancellationSender.createUnconfirmedReply(queryId, reason);
             }
             Thread.sleep(RETRY_DELAY);

@@ -76,6 +76,7 @@ public final class SegmentProxy implements Closeable {
 
     private final Configuration configuration;
     private final SettingsLoader settings;
+    private final HoldDeadlines holds;
     private final ResponseBudget budget;
     private final MeterRegistry registry;
     private final Map<String, SpoolConnection> connectionsByCluster = new ConcurrentHashMap<>();
@@ -85,9 +86,11 @@ public final class SegmentProxy implements Closeable {
             .buildAsync();
     private final Map<String, Deadline> relayDeadlinesByCluster = new ConcurrentHashMap<>();
 
-    public SegmentProxy(Configuration configuration, SettingsLoader settings, MeterRegistry registry) {
+    public SegmentProxy(
+            Configuration configuration, SettingsLoader settings, HoldDeadlines holds, MeterRegistry registry) {
         this.configuration = configuration;
         this.settings = settings;
+        this.holds = holds;
         this.registry = registry;
         budget = new ResponseBudget(
                 Runtime.getRuntime().maxMemory() / 10, Runtime.getRuntime().maxMemory() / 10);
@@ -109,7 +112,7 @@ public final class SegmentProxy implements Closeable {
     }
 
     private HttpReply getSegment(HttpCall call) throws InterruptedException {
-        Deadline deadline = Deadline.after(HOLD_TIME);
+        Deadline deadline = holds.createDeadline(HOLD_TIME);
         Optional<HttpReply> reply;
         try {
             Cluster cluster = getOwner(call);
@@ -118,7 +121,9 @@ public final class SegmentProxy implements Closeable {
                 reply = fetchSegment(call, cluster, reply.get().parseJson(Location.class), deadline);
             }
         } catch (StoreUnavailableException _) {
-            Thread.sleep(deadline.getRemaining());
+            while (!deadline.hasPassed()) {
+                Thread.sleep(RETRY_DELAY);
+            }
             reply = Optional.empty();
         }
         return reply.map(StatementProxy::relay)
@@ -215,7 +220,7 @@ public final class SegmentProxy implements Closeable {
     private HttpReply acknowledgeSegment(HttpCall call) throws InterruptedException {
         return getOwner(call)
                 .getLeader()
-                .send(createRequest(call, ""), Deadline.after(ACKNOWLEDGEMENT_TIMEOUT))
+                .send(createRequest(call, ""), holds.createDeadline(ACKNOWLEDGEMENT_TIMEOUT))
                 .map(StatementProxy::relay)
                 .orElseGet(() -> HttpReply.ofStatus(HttpStatus.OK_200));
     }

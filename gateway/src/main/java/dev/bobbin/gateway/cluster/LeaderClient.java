@@ -175,7 +175,9 @@ public final class LeaderClient implements AutoCloseable {
         }
         synchronized (this) {
             while (leader == null && !deadline.hasPassed()) {
-                TimeUnit.NANOSECONDS.timedWait(this, deadline.getRemaining().toNanos());
+                // The deadline can expire early.
+                TimeUnit.NANOSECONDS.timedWait(
+                        this, Math.min(deadline.getRemaining().toNanos(), PROBE_INTERVAL.toNanos()));
             }
             return leader != null;
         }

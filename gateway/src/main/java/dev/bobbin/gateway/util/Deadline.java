@@ -10,15 +10,22 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 
-/** An instant on the monotonic clock. */
-public record Deadline(long nanoTime) {
+/**
+ * An instant on the monotonic clock.
+ *
+ * @param expiredEarly makes the deadline pass before {@code nanoTime}. It does not wake a thread that already waits
+ */
+public record Deadline(long nanoTime, BooleanSupplier expiredEarly) {
     public static Deadline after(Duration duration) {
-        return new Deadline(System.nanoTime() + duration.toNanos());
+        return new Deadline(System.nanoTime() + duration.toNanos(), () -> false);
     }
 
     public Duration getRemaining() {
-        return Duration.ofNanos(Math.max(0, nanoTime - System.nanoTime()));
+        return expiredEarly.getAsBoolean()
+                ? Duration.ZERO
+                : Duration.ofNanos(Math.max(0, nanoTime - System.nanoTime()));
     }
 
     public boolean hasPassed() {
