@@ -49,7 +49,8 @@ public final class LeaderClient implements AutoCloseable {
 
     private record OpenCall(URI uri, CompletableFuture<HttpReply> reply) {}
 
-    private record Leader(URI uri, LeaderReport report) {}
+    /** @param probeNanoTime when the request for {@code report} was sent */
+    private record Leader(URI uri, LeaderReport report, long probeNanoTime) {}
 
     private final String clusterId;
     private final InternalHttpClient client;
@@ -91,6 +92,12 @@ public final class LeaderClient implements AutoCloseable {
     /** Returns the leader's latest report, or empty while no leader answers. */
     public Optional<LeaderReport> findReport() {
         return Optional.ofNullable(leader).map(Leader::report);
+    }
+
+    /** Returns whether the present leader has answered a probe that was sent after {@code nanoTime}. */
+    public boolean hasReportSince(long nanoTime) {
+        Leader current = leader;
+        return current != null && current.probeNanoTime() - nanoTime > 0;
     }
 
     /** Returns the time since a leader last answered a request. */
@@ -184,9 +191,10 @@ public final class LeaderClient implements AutoCloseable {
     }
 
     private void probeCoordinator(URI uri) throws InterruptedException {
+        long probeNanoTime = System.nanoTime();
         Optional<LeaderReport> report = fetchReport(uri).filter(LeaderReport::leader);
         if (report.isPresent()) {
-            acceptLeader(new Leader(uri, report.get()));
+            acceptLeader(new Leader(uri, report.get(), probeNanoTime));
         } else {
             clearLeader(uri);
         }

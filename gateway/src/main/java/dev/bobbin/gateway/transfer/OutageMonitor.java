@@ -10,6 +10,7 @@ import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,6 +45,10 @@ public final class OutageMonitor implements AutoCloseable {
     private final ClusterRegistry clusters;
     private final Duration lossTimeout;
     private final Map<String, Outage> outages = new ConcurrentHashMap<>();
+
+    /** When each row that declares a loss was first read. Only the thread of {@code task} accesses it. */
+    private final Map<OutageRow, Long> declarationNanoTimes = new HashMap<>();
+
     private final PeriodicTask task;
     private volatile Deadline stateExpiry = Deadline.after(MAX_STATE_AGE);
 
@@ -82,6 +87,10 @@ public final class OutageMonitor implements AutoCloseable {
                         "SELECT cluster_id, outage_id, declared_lost FROM cluster_outage",
                         row -> new OutageRow(row.getString(1), row.getString(2), row.getBoolean(3))),
                 OutageRow::clusterId);
+        declarationNanoTimes.keySet().retainAll(rows.values());
+        rows.values().stream()
+                .filter(OutageRow::declaredLost)
+                .forEach(row -> declarationNanoTimes.putIfAbsent(row, System.nanoTime()));
         if (stateExpiry.hasPassed()) {
             // No gateway could delete a row while the store was down.
             outages.replaceAll((_, outage) -> new Outage(
@@ -107,8 +116,11 @@ public final class OutageMonitor implements AutoCloseable {
         Duration silence = cluster.getLeader().getOutageDuration();
         if (cluster.getLeader().findReport().isPresent() && silence.compareTo(RESPONSE_TIMEOUT) < 0) {
             outages.remove(cluster.getId());
-            if (storedRow != null) {
-                database.update("DELETE FROM cluster_outage WHERE cluster_id = ?", cluster.getId());
+            if (storedRow != null && isRefuted(cluster, storedRow)) {
+                database.update(
+                        "DELETE FROM cluster_outage WHERE cluster_id = ? AND declared_lost = ?",
+                        cluster.getId(),
+                        storedRow.declaredLost());
             }
             return false;
         }
@@ -131,6 +143,12 @@ public final class OutageMonitor implements AutoCloseable {
             outages.put(cluster.getId(), outage);
         }
         return row.declaredLost() || readNanoTime - outage.lossDeadline().nanoTime() > 0;
+    }
+
+    /** The present report can predate the loss by a probe's timeout. An undeclared row is inserted again, but a declaration is not. */
+    private boolean isRefuted(Cluster cluster, OutageRow row) {
+        Long declarationNanoTime = declarationNanoTimes.get(row);
+        return declarationNanoTime == null || cluster.getLeader().hasReportSince(declarationNanoTime);
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.net.LoopbackPorts;
 import dev.bobbin.core.thread.Polling;
 import dev.bobbin.gateway.security.PasswordFile;
+import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -338,6 +340,30 @@ class LostClusterTest {
         }
         Await.until(() -> target.countStarted() >= reads.size());
         assertThat(target.countStarted()).isEqualTo(reads.size());
+    }
+
+    /** The gateway keeps the last report of a silent leader until its probe times out. The row stands for another gateway's declaration. */
+    @Test
+    void aReportFromBeforeADeclaredLossDoesNotRevokeIt() {
+        start(Map.of());
+        client.finish(client.post("CALL system.runtime.submit_query('TABLE')"));
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            BooleanSupplier isDeclared =
+                    () -> !database.query("SELECT 1 FROM cluster_outage WHERE declared_lost", _ -> true)
+                            .isEmpty();
+            // The first statement migrates the store, and must not use up the probe's timeout.
+            assertThat(isDeclared.getAsBoolean()).isFalse();
+            source.pause(0);
+            target.refusal = null;
+
+            database.update(
+                    "REPLACE INTO cluster_outage (cluster_id, outage_id, declared_lost) VALUES ('c1', 'outage', TRUE)");
+
+            Await.until(() -> target.countStarted() == 1 || !isDeclared.getAsBoolean());
+            assertThat(isDeclared.getAsBoolean()).isTrue();
+            source.setLeader(1);
+            Await.until(() -> !isDeclared.getAsBoolean());
+        }
     }
 
     @Test
