@@ -18,7 +18,8 @@ import dev.bobbin.http.protocol.QuerySummary;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -125,13 +126,16 @@ class GatewayHistoryTest {
         try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
             database.update(
                     "CREATE TRIGGER fail_insert BEFORE INSERT ON query_history BEGIN SELECT RAISE(FAIL, 'full'); END");
-            AtomicInteger reportCount = new AtomicInteger();
+            Set<QueryId> requestedIds = ConcurrentHashMap.newKeySet();
             cluster.details = status -> {
-                reportCount.incrementAndGet();
+                requestedIds.add(status.queryId());
                 return new QueryDetails(status, List.of(), List.of());
             };
             QueryId queryId = new QueryId(getId(client.finish(client.post("SELECT the whole text"))));
-            Await.until(() -> reportCount.get() > 0);
+            Await.until(() -> requestedIds.contains(queryId));
+            // One thread fetches the reports, so its request for a later one shows that it has received the first.
+            QueryId laterId = new QueryId(getId(client.finish(client.post("pages 1"))));
+            Await.until(() -> requestedIds.contains(laterId));
             if (expires) {
                 cluster.clearLog();
             } else {
