@@ -13,12 +13,9 @@
 - **Regression:** An independent tester found that one late offset in a nested field was refused in a file of 4 MB, since inference read on only for an empty
   top-level column. It now does for an empty field too (`TextOrderTest.ordersTheLateTimestampsOfANestedFieldThatHaveOneOffset`), at the cost of that search.
 - **Limits:** A split cannot count the values of the others, so one late number among markers fails, although a small file needs two. If the inspected
-  rows have no value at all, a local offset fails too, and each split compares its markers and its timestamps in UTC only with each other.
+  rows have no value at all, a local offset fails too. [A later fix](text-forms-conflict-between-splits.md) compares the splits with each other.
 - **Cost:** Only statements that order or copy such a column pay. `max` of 2,000,000 timestamps in UTC took 0.59 to 0.67 s, and 0.45 to 0.52 s as `max(z || '')` without the
   check (five alternating runs, one worker, all processes on 4 cores of a shared machine). It took 1.7 s before the check skipped values that differ only in digits.
   A split that meets a number in a text column reads its file up to the first ordinary text.
   The splits have a new component, within the format `plan` 6.
 - **Test:** `LateTextOrderTest`, and `UnreadableHiddenValueTest.valueThatWouldBeMisorderedFailsOnlyForItsUser`.
-- **Open:** That last limit can misorder rows silently, as with `02:30:00Z` in one file and `02:30:00.5Z` in another. Refusing the order of every column without
-  inspected values is the second failed attempt above. Comparing the splits would need their states on the coordinator, and was not attempted.
-  `LateTextOrderTest.failsTheOrderOfLateTimestampsWhoseFormatDiffersBetweenFiles` is expected to fail.

@@ -6,6 +6,7 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.serialization.Format;
 import dev.bobbin.plan.stage.FileFingerprint;
+import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.rpc.Protocol;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
@@ -107,12 +108,21 @@ public sealed interface WorkerControlMessage {
             InlineCopy inlineCopy,
             long[] partitionSizesBytes,
             List<FileFingerprint> files,
+            List<TextNotation> textNotations,
             long epochMillis,
             AttemptStatistics statistics)
             implements AttemptResult {
         public AttemptSucceeded withEpochMillis(long newEpochMillis) {
             return new AttemptSucceeded(
-                    attemptId, output, hedged, inlineCopy, partitionSizesBytes, files, newEpochMillis, statistics);
+                    attemptId,
+                    output,
+                    hedged,
+                    inlineCopy,
+                    partitionSizesBytes,
+                    files,
+                    textNotations,
+                    newEpochMillis,
+                    statistics);
         }
     }
 

@@ -54,6 +54,7 @@ import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.ScanProgressListener;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -256,6 +257,11 @@ final class OperatorTree {
                     @Override
                     public void recordFile(Split split, Supplier<FileFingerprint> fingerprint) {
                         task.getEnvironment().recordFile(split, fingerprint);
+                    }
+
+                    @Override
+                    public void recordTextNotation(TextNotation form) {
+                        task.getEnvironment().recordTextNotation(form);
                     }
                 })));
     }

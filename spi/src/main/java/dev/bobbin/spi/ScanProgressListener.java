@@ -2,6 +2,7 @@ package dev.bobbin.spi;
 
 import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.plan.stage.TextNotation;
 import java.util.function.Supplier;
 
 /** Lets a task account for a scan's progress, yield its thread and stop when it is cancelled. */
@@ -14,4 +15,7 @@ public interface ScanProgressListener {
 
     /** Precedes the rows of a split whose file can differ between hosts. {@code fingerprint} reads the file, on the calling thread. */
     default void recordFile(Split split, Supplier<FileFingerprint> fingerprint) {}
+
+    /** Reports a form that the split has read, before the rows that have it. */
+    default void recordTextNotation(TextNotation form) {}
 }

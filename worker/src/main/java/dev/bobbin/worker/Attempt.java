@@ -335,6 +335,7 @@ final class Attempt {
                     writer.getInlineCopy(),
                     writer.getPartitionSizesBytes(),
                     files.listFiles(),
+                    List.copyOf(stage.getTextNotations()),
                     System.currentTimeMillis(),
                     getStatistics());
         } catch (IOException

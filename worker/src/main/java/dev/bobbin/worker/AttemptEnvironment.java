@@ -13,6 +13,7 @@ import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.registry.Catalogs;
 import java.io.IOException;
 import java.util.HashMap;
@@ -144,6 +145,11 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
     @Override
     public void recordFile(Split split, Supplier<FileFingerprint> fingerprint) {
         attempt.getFiles().addFile(inputs, split, fingerprint.get());
+    }
+
+    @Override
+    public void recordTextNotation(TextNotation form) {
+        attempt.getStage().getTextNotations().add(form);
     }
 
     static BobbinException createInjectedFailure(AttemptId attemptId, String phase) {

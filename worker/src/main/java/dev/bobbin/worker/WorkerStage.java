@@ -11,6 +11,7 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.execution.StageExecution;
 import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.Fragment;
+import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.client.InlineCopy;
 import dev.bobbin.worker.output.TaskRunner;
@@ -33,6 +34,7 @@ final class WorkerStage {
     private final Session session;
     private final InputPrefetcher prefetcher = new InputPrefetcher();
     private final Set<FileFingerprint> sharedFiles = ConcurrentHashMap.newKeySet();
+    private final Set<TextNotation> textNotations = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Map<Integer, InlineCopy>> inlineCopies;
     /** By input stage. The records are created on an attempt's thread, so that they never delay a heartbeat. */
     private volatile Map<Integer, Supplier<List<SavedObject>>> inputs;
@@ -90,6 +92,11 @@ final class WorkerStage {
 
     Set<FileFingerprint> getSharedFiles() {
         return sharedFiles;
+    }
+
+    /** Every attempt reports the forms of the whole stage, since the one that has loaded a shared input may never succeed. */
+    Set<TextNotation> getTextNotations() {
+        return textNotations;
     }
 
     InputPrefetcher getPrefetcher() {

@@ -11,6 +11,8 @@ import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.SharedInput;
 import dev.bobbin.plan.stage.Stage;
 import dev.bobbin.plan.stage.StageErrorCode;
+import dev.bobbin.plan.stage.TextNotation;
+import dev.bobbin.plan.stage.TextNotations;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.adaptive.AdaptivePlanner;
 import dev.bobbin.planner.adaptive.PlanningStep;
@@ -22,6 +24,8 @@ import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.WritableCatalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -75,7 +79,9 @@ public final class LocalQueryRunner implements AutoCloseable {
     public Result execute(PlannedStatement.Query query, Session session) {
         AdaptivePlanner.Start start = AdaptivePlanner.start(query, session, limits);
         LocalExchange exchange = new LocalExchange();
-        LocalStageRunner stageRunner = new LocalStageRunner(catalogs, session, limits, exchange, executor, yieldHook);
+        Set<TextNotation> textNotations = ConcurrentHashMap.newKeySet();
+        LocalStageRunner stageRunner =
+                new LocalStageRunner(catalogs, session, limits, exchange, executor, yieldHook, textNotations);
         List<StageProfile> profiles = new ArrayList<>();
         RemainingPlan plan = start.remainingPlan();
         for (int stepIndex = 0; plan != null; stepIndex++) {
@@ -93,6 +99,9 @@ public final class LocalQueryRunner implements AutoCloseable {
                         plan.overflowCount() + 1, step.stages().getLast().id() + 1);
                 continue;
             }
+            TextNotations.findConflict(textNotations).ifPresent(failure -> {
+                throw new BobbinException(failure, null);
+            });
             plan = step.remainingPlan();
             if (plan != null) {
                 exchange.retainOnly(step.retainedStageIds());

@@ -12,6 +12,7 @@ import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.Stage;
 import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.worker.output.OutputBlock;
 import dev.bobbin.worker.output.TaskRunner;
@@ -22,19 +23,21 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
-/** Runs the stages of one query on local threads. */
+/** Runs the stages of one query on local threads, which add to {@code textNotations} concurrently. */
 record LocalStageRunner(
         Catalogs catalogs,
         Session session,
         PlanningLimits limits,
         LocalExchange exchange,
         Executor executor,
-        Runnable yieldHook) {
+        Runnable yieldHook,
+        Set<TextNotation> textNotations) {
     private static final QueryId QUERY_ID = new QueryId("query_local");
 
     private record TaskResult(LocalExchange.TaskOutput output, long cpuNanos, List<OperatorStatistics> operators) {}
@@ -83,7 +86,7 @@ record LocalStageRunner(
         long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         List<OutputBlock> blocks = new ArrayList<>();
         try (LocalTaskEnvironment environment =
-                new LocalTaskEnvironment(taskId, session, catalogs, exchange, yieldHook)) {
+                new LocalTaskEnvironment(taskId, session, catalogs, exchange, yieldHook, textNotations)) {
             TaskRunner.Result result = runner.run(
                     inputs,
                     environment,

@@ -9,11 +9,13 @@ import dev.bobbin.execution.task.SpillSpace;
 import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
+import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.registry.Catalogs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +26,22 @@ final class LocalTaskEnvironment implements TaskEnvironment, AutoCloseable {
     private final Catalogs catalogs;
     private final LocalExchange exchange;
     private final Runnable yieldHook;
+    private final Set<TextNotation> textNotations;
     private @Nullable Path spillDirectory;
 
     LocalTaskEnvironment(
-            TaskId taskId, Session session, Catalogs catalogs, LocalExchange exchange, Runnable yieldHook) {
+            TaskId taskId,
+            Session session,
+            Catalogs catalogs,
+            LocalExchange exchange,
+            Runnable yieldHook,
+            Set<TextNotation> textNotations) {
         this.taskId = taskId;
         this.session = session;
         this.catalogs = catalogs;
         this.exchange = exchange;
         this.yieldHook = yieldHook;
+        this.textNotations = textNotations;
     }
 
     @Override
@@ -82,6 +91,11 @@ final class LocalTaskEnvironment implements TaskEnvironment, AutoCloseable {
 
     @Override
     public void reportProgress(double fraction) {}
+
+    @Override
+    public void recordTextNotation(TextNotation form) {
+        textNotations.add(form);
+    }
 
     @Override
     public <T> T await(CompletableFuture<T> future) {

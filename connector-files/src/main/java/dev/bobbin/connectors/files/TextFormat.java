@@ -191,7 +191,8 @@ final class TextFormat implements TableFormat {
                     false);
             return new TableSampler.Part(
                     head.inspectedRowCount(),
-                    column -> openFile(table, new TextFile(storage, head.entry()), split, List.of(column)));
+                    column -> openFile(
+                            table, new TextFile(storage, head.entry()), split, ScanRequest.ofColumns(List.of(column))));
         });
         return new TextFileTable(
                 columns,
@@ -368,7 +369,7 @@ final class TextFormat implements TableFormat {
                 file.omitLineNumbers();
             }
             return new FilteringScan(
-                    openFile(directory, file, target, request.columns()),
+                    openFile(directory, file, target, request),
                     request.withProgressListener(
                             new TextScanProgress(file, target.range(), request.progressListener())));
         });
@@ -398,7 +399,8 @@ final class TextFormat implements TableFormat {
         }
     }
 
-    private ColumnSource openFile(TableDirectory directory, TextFile file, TextSplit split, List<Column> columns) {
+    private ColumnSource openFile(TableDirectory directory, TextFile file, TextSplit split, ScanRequest request) {
+        List<Column> columns = request.columns();
         FileEntry entry = file.getEntry();
         Set<String> columnNames = columns.stream().map(Column::name).collect(Collectors.toSet());
         Set<String> declaredNames = Set.copyOf(directory.options().columnNames());
@@ -423,7 +425,7 @@ final class TextFormat implements TableFormat {
                                 records,
                                 textColumn,
                                 split.orderChecks().getOrDefault(column.name(), List.of()).stream()
-                                        .map(check -> createVerifier(directory, entry, textColumn, check))
+                                        .map(check -> createVerifier(directory, entry, textColumn, check, request))
                                         .collect(Collectors.toCollection(ArrayList::new)),
                                 Suppliers.memoize(() -> partition.getValue(column, entry)),
                                 split.pathColumns().contains(column.name()));
@@ -437,13 +439,15 @@ final class TextFormat implements TableFormat {
     }
 
     private OrderVerifier createVerifier(
-            TableDirectory directory, FileEntry entry, TextColumn column, OrderCheck check) {
-        return new OrderVerifier(column, check, condition -> {
+            TableDirectory directory, FileEntry entry, TextColumn column, OrderCheck check, ScanRequest request) {
+        OrderVerifier.FileSearch search = condition -> {
             Predicate<Map<String, TypeInference>> isFound =
                     seen -> seen.values().stream().anyMatch(condition);
             return isFound.test(searchFile(directory, entry, Set.of(column.name()), Long.MAX_VALUE, isFound, () -> {})
                     .columns());
-        });
+        };
+        return new OrderVerifier(
+                directory.location(), column, check, search, request.progressListener()::recordTextNotation);
     }
 
     /**

@@ -403,6 +403,8 @@ public final class ClusterState {
                 findQuery(queryId).filter(Query::canExpire).ifPresent(query -> expireQuery(query, effects));
             case LogRecord.FilesRead(AttemptSummary attempt, List<FileFingerprint> files) ->
                 updateTask(attempt.attemptId(), (query, task) -> transitions.addFiles(query, task, attempt, files));
+            case LogRecord.TextNotationsRead read ->
+                updateTask(read.objectId(), (query, _) -> query.addTextNotations(read.forms()));
             case TaskCommitted(AttemptSummary attempt, SavedObject output) ->
                 updateTask(attempt.attemptId(), (query, task) -> transitions.commit(query, task, attempt, output));
             case AttemptEnded(AttemptSummary attempt) ->

@@ -9,6 +9,7 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.PlannedChange;
 import dev.bobbin.plan.stage.FileFingerprint;
+import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.List;
@@ -197,6 +198,12 @@ public sealed interface LogRecord {
         public AttemptId objectId() {
             return attempt.attemptId();
         }
+    }
+
+    /** Precedes an attempt's commit. The query fails at the end of a step if its forms conflict. */
+    record TextNotationsRead(AttemptId objectId, List<TextNotation> forms) implements AttemptRecord {
+        /** Keeps a record below the size limit of an entry. */
+        public static final int MAX_FORM_COUNT = 1000;
     }
 
     /** Makes the attempt its task's winner, unless the task has one. */

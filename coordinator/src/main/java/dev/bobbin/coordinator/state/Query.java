@@ -20,13 +20,17 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.core.session.SessionUpdate;
 import dev.bobbin.plan.stage.SharedInput;
+import dev.bobbin.plan.stage.TextNotation;
+import dev.bobbin.plan.stage.TextNotations;
 import dev.bobbin.spool.SavedObject;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +70,7 @@ public final class Query {
             Step step,
             List<StageState.Snapshot> stages,
             long[] fileVersions,
+            List<TextNotation> textNotations,
             @Nullable Change change,
             @Nullable Outcome outcome,
             Resumption resumption,
@@ -80,6 +85,7 @@ public final class Query {
     private final long createdEpochMillis;
     private final List<StageState> stages = new ArrayList<>();
     private final FileVersions fileVersions;
+    private final Set<TextNotation> textNotations;
     private QueryRegistered registration;
     private long startedEpochMillis;
     private long admittedEpochMillis;
@@ -117,6 +123,7 @@ public final class Query {
                 NO_STEP,
                 List.of(),
                 new long[0],
+                List.of(),
                 null,
                 null,
                 Resumption.COMPLETE,
@@ -141,6 +148,7 @@ public final class Query {
         admission = snapshot.admission();
         step = snapshot.step();
         fileVersions = new FileVersions(snapshot.fileVersions());
+        textNotations = new LinkedHashSet<>(snapshot.textNotations());
         change = snapshot.change();
         outcome = snapshot.outcome();
         resumption = snapshot.resumption();
@@ -321,6 +329,16 @@ public final class Query {
 
     public FileVersions getFileVersions() {
         return fileVersions;
+    }
+
+    public boolean hasTextNotation(TextNotation form) {
+        return textNotations.contains(form);
+    }
+
+    void addTextNotations(List<TextNotation> forms) {
+        if (!hasEnded()) {
+            textNotations.addAll(forms);
+        }
     }
 
     public Step getStep() {
@@ -695,7 +713,14 @@ public final class Query {
             }
             stage.setNeeded(needed.get(stage.getId()));
         }
-        if (admission != null
+        if (!textNotations.isEmpty()
+                && !getStepStages().isEmpty()
+                && getStepStages().stream().allMatch(StageState::isSaved)) {
+            TextNotations.findConflict(textNotations)
+                    .ifPresent(failure -> fail(redactFailure(failure), epochMillis, effects));
+        }
+        if (!hasEnded()
+                && admission != null
                 && isResultStage(stages.getLast())
                 && stages.getLast().isSaved()) {
             long pageCount = stages.getLast().getWinners().stream()
@@ -783,6 +808,7 @@ public final class Query {
         admission = failed.admission;
         step = failed.step;
         fileVersions.addAll(failed.fileVersions);
+        textNotations.addAll(failed.textNotations);
         stages.addAll(failed.stages);
         inheritedTaskMillis = sumTotals(StageTotals::savedElapsedMillis);
         stages.forEach(StageState::resetLossCounts);
@@ -798,6 +824,7 @@ public final class Query {
     private void releaseStages(Execution released, EntryEffects effects) {
         execution = released;
         fileVersions.clear();
+        textNotations.clear();
         effects.queries().add(this);
         QueryResult result = Objects.requireNonNull(outcome).result();
         if (change != null && released.phase() != Execution.Phase.TRANSFERRED) {
@@ -833,6 +860,7 @@ public final class Query {
                 step,
                 stages.stream().map(StageState::createSnapshot).toList(),
                 fileVersions.createSnapshot(),
+                List.copyOf(textNotations),
                 change,
                 outcome,
                 resumption,

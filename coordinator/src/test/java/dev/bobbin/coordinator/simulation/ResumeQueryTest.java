@@ -13,6 +13,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.stage.FileFingerprint;
+import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resumes failed queries. {@link SimulatedClient} checks their rows, and {@link SimulatedCatalog} their commits. */
@@ -195,6 +197,24 @@ class ResumeQueryTest {
         cluster.events.runFor(60_000);
 
         assertThat(resumeUntilDone(second, SESSION).failure.name()).isEqualTo("FILE_CHANGED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"T8Z,", "T10Z, TYPE_MISMATCH"})
+    void resumedQueryComparesItsTextNotationsWithThoseOfTheSavedTasks(String laterFormat, String expectedError) {
+        startCluster();
+        setTimestampFormat("T8Z");
+        SimulatedClient failed = runUntilTimeLimit(READ, 5000);
+        setTimestampFormat(laterFormat);
+
+        SimulatedClient resumed = resumeUntilDone(failed, SESSION);
+
+        assertThat(resumed.failure == null ? null : resumed.failure.name()).isEqualTo(expectedError);
+    }
+
+    private void setTimestampFormat(String format) {
+        List<TextNotation> forms = List.of(new TextNotation(1, "column a", TextNotation.Kind.TEMPORAL_VALUES, format));
+        cluster.workers.forEach(worker -> worker.textNotations = forms);
     }
 
     @Test

@@ -38,6 +38,7 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.StageErrorCode;
+import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spool.DiskStatus;
 import dev.bobbin.spool.SavedObject;
@@ -126,6 +127,8 @@ final class SimulatedWorker extends SimulatedProcess {
 
     /** The files that every attempt reports. Their times are those of the event queue, which is far behind the leader's clock. */
     List<FileFingerprint> files = List.of();
+
+    List<TextNotation> textNotations = List.of();
 
     /** If not null, every attempt fails at once with this error. */
     ErrorCode immediateError;
@@ -472,6 +475,7 @@ final class SimulatedWorker extends SimulatedProcess {
                                 InlineCopy _,
                                 long[] _,
                                 var _,
+                                var _,
                                 long _,
                                 AttemptStatistics _)
                 ? output.replicas().stream()
@@ -491,6 +495,7 @@ final class SimulatedWorker extends SimulatedProcess {
                                         InlineCopy.NONE,
                                         new long[0],
                                         files,
+                                        textNotations,
                                         events.getMillis(),
                                         new AttemptStatistics(
                                                 events.getMillis() - attempt.startMillis,
@@ -647,6 +652,7 @@ final class SimulatedWorker extends SimulatedProcess {
                 InlineCopy.NONE,
                 new long[0],
                 files,
+                textNotations,
                 events.getMillis(),
                 createStatistics(attempt.durationMillis));
     }

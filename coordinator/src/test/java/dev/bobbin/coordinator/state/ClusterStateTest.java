@@ -21,6 +21,7 @@ import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.stage.FileFingerprint;
+import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
@@ -72,6 +73,24 @@ class ClusterStateTest {
                         .map(Query::getOutcome)
                         .map(outcome -> outcome.failure().name()))
                 .isEqualTo(hasChanged ? Optional.of("FILE_CHANGED") : Optional.empty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void conflictingTextNotationsFailTheStepAfterASnapshotUnlessTextFollows(boolean hasText) {
+        apply(createFormsRecord(TextNotation.Kind.MARKERS));
+        state = new ClusterState(
+                RecordCodec.decode(RecordCodec.encode(state.createSnapshot()), ClusterState.Snapshot.class));
+        apply(createFormsRecord(TextNotation.Kind.TEMPORAL_VALUES));
+
+        apply(
+                createFormsRecord(hasText ? TextNotation.Kind.ORDINARY_TEXT : TextNotation.Kind.MARKERS),
+                createCommit(0));
+
+        assertThat(state.findQuery(QUERY_ID)
+                        .map(Query::getOutcome)
+                        .map(outcome -> outcome.failure().name()))
+                .isEqualTo(hasText ? Optional.empty() : Optional.of("TYPE_MISMATCH"));
     }
 
     @Test
@@ -219,6 +238,11 @@ class ClusterStateTest {
                         1,
                         null),
                 new SavedObject(attemptId, List.of(FIRST_NODE, SECOND_NODE), 1, 1, 1, 1));
+    }
+
+    private static LogRecord createFormsRecord(TextNotation.Kind kind) {
+        return new LogRecord.TextNotationsRead(
+                createAttemptId(0), List.of(new TextNotation(1, "column a", kind, null)));
     }
 
     private static AttemptId createAttemptId(int number) {

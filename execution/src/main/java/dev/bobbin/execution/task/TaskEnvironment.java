@@ -7,6 +7,7 @@ import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.registry.Catalogs;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -60,4 +61,7 @@ public interface TaskEnvironment {
 
     /** See {@link dev.bobbin.spi.ScanProgressListener#recordFile}. */
     default void recordFile(Split split, Supplier<FileFingerprint> fingerprint) {}
+
+    /** See {@link dev.bobbin.spi.ScanProgressListener#recordTextNotation}. */
+    default void recordTextNotation(TextNotation form) {}
 }

@@ -1,5 +1,6 @@
 package dev.bobbin.formats.text;
 
+import dev.bobbin.plan.stage.TextNotation;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -209,6 +210,15 @@ final class LocalNotations {
 
     boolean hasTextInFirstRow() {
         return causes.contains(Cause.FIRST_ROW);
+    }
+
+    /** Returns the form of values that have no ordinary text, and no {@linkplain #describeLateCauses cause} among themselves. */
+    TextNotation toForm(long partId, String partName) {
+        return new TextNotation(
+                partId,
+                partName,
+                valueCount > codeCount ? TextNotation.Kind.TEMPORAL_VALUES : TextNotation.Kind.MARKERS,
+                timestampFormat);
     }
 
     Summary summarizeValues() {

@@ -3,19 +3,27 @@ package dev.bobbin.formats.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
+import com.google.common.hash.Hashing;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.error.Texts;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.plan.stage.TextNotation;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Applies an {@link OrderCheck} to the values of one split, for a query that depends on their order. */
+/**
+ * Applies an {@link OrderCheck} to the values of one split, for a query that depends on their order. It reports the form of those that
+ * it accepts, which the query compares with the forms of the other splits.
+ */
 public final class OrderVerifier {
     /** Reads one column of the split's whole file. */
     public interface FileSearch {
@@ -23,16 +31,36 @@ public final class OrderVerifier {
         boolean anyMatch(Predicate<TypeInference> condition);
     }
 
+    private static final int MAX_NAME_LENGTH = 200;
+
     private final TextColumn column;
     private final List<Integer> path;
     private final Supplier<Boolean> fileHasOrdinaryText;
+    private final long partId;
+    private final String partName;
+    private final Consumer<TextNotation> formListener;
+    private @Nullable TextNotation reportedForm;
     private LocalNotations notations;
     private String lastText = "";
     private boolean isOrdinaryText;
 
-    public OrderVerifier(TextColumn column, OrderCheck check, FileSearch search) {
+    public OrderVerifier(
+            String tableLocation,
+            TextColumn column,
+            OrderCheck check,
+            FileSearch search,
+            Consumer<TextNotation> formListener) {
         this.column = column;
+        this.formListener = formListener;
         path = check.path();
+        partId = Hashing.farmHashFingerprint64()
+                .hashString(String.join("\0", tableLocation, path.toString(), column.name()), UTF_8)
+                .asLong();
+        partName = "%scolumn %s of %s"
+                .formatted(
+                        path.isEmpty() ? "" : "a field in ",
+                        Texts.truncate(column.name(), MAX_NAME_LENGTH, "..."),
+                        Texts.truncate(tableLocation, MAX_NAME_LENGTH, "..."));
         notations = new LocalNotations(check.inspectedValues());
         fileHasOrdinaryText =
                 Suppliers.memoize(() -> search.anyMatch(inference -> inference.hasOrdinaryText(column.type(), path)));
@@ -97,5 +125,23 @@ public final class OrderVerifier {
         // The text in the first row may be a unit.
         isOrdinaryText = causes.isPresent() || (extended.hasOrdinaryText() && !notations.hasTextInFirstRow());
         lastText = text;
+        reportForm(text);
+    }
+
+    private void reportForm(String text) {
+        TextNotation form = isOrdinaryText
+                ? new TextNotation(partId, partName, TextNotation.Kind.ORDINARY_TEXT, null)
+                : notations.toForm(partId, partName);
+        // Without inspected values, the reader accepts a number only as a JSON string or beside other text, so it has
+        // no conflict.
+        if (!form.equals(reportedForm) && (isOrdinaryText || !isFiniteNumber(text))) {
+            reportedForm = form;
+            formListener.accept(form);
+        }
+    }
+
+    private static boolean isFiniteNumber(String text) {
+        NumberText number = NumberText.parse(text);
+        return number != null && number.notation() != NumberText.Notation.NON_FINITE;
     }
 }

@@ -237,6 +237,7 @@ final class SimulatedFleet implements AutoCloseable {
                         InlineCopy.NONE,
                         new long[0],
                         List.of(),
+                        List.of(),
                         0,
                         new AttemptStatistics(taskMillis, taskMillis, 0, 0, 0, 0, 0, 0, 0, 0, List.of()));
                 results.put(attemptId, result);

@@ -9,7 +9,6 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.spi.registry.CatalogLoader;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -180,15 +179,61 @@ class LateTextOrderTest {
         assertThat(executeQuery(sql)).isEqualTo(executeQuery("VALUES 'NA'"));
     }
 
+    /** Adds a copy of the file with the late rows for each of {@code otherValues}, which replaces {@code lateValue}. */
+    private void copyLateFile(String extension, String lateValue, String otherValues) throws IOException {
+        String content = Files.readString(root.resolve("s/t/0" + extension));
+        String name = "0";
+        for (String value : otherValues.split("~", -1)) {
+            name += "0";
+            Files.writeString(root.resolve("s/t/" + name + extension), content.replace(lateValue, value));
+        }
+    }
+
     /** As text, the earlier timestamp is the greater one. */
     @Test
-    @ExpectedFailure("late-text-values-are-misordered")
     void failsTheOrderOfLateTimestampsWhoseFormatDiffersBetweenFiles() throws IOException {
         writeCsv("", "2024-10-28T02:30:00Z");
-        Files.writeString(
-                root.resolve("s/t/00.csv"),
-                Files.readString(root.resolve("s/t/0.csv")).replace(":00Z", ":00.5Z"));
+        copyLateFile(".csv", ":00Z", ":00.5Z");
         assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t")).hasMessageContaining("cannot order");
+        assertThat(executeChange("CREATE TABLE lake.s.copy AS TABLE t")).contains("column value", "fractional digits");
+        assertThat(executeQuery("SELECT count(value) FROM t")).isEqualTo(executeQuery("VALUES BIGINT '2'"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            '' | 2024-10-28T02:30:00Z | n/a | markers
+            '' | 10:30 | nan | markers
+            '' | 2024/10/28 | USD17 | codes
+            10:30 | 2024-10-28T02:30:00Z | 2024-10-28 03:30:00Z | different offsets
+            """)
+    void failsTheOrderOfFormsThatConflictOnlyBetweenFiles(
+            String earlyValue, String lateValue, String otherValue, String cause) throws IOException {
+        writeCsv(earlyValue, lateValue);
+        copyLateFile(".csv", lateValue, otherValue);
+        assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t"))
+                .hasMessageContainingAll("cannot order", "column value", cause, "_schema.json");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2024-10-28T02:30:00.125Z | 2024-10-28T02:30:00.250Z | 2024-10-28T02:30:00.250Z
+            n/a | NA~USD17 | n/a
+            10:30 | n/a~call back | n/a
+            """)
+    void ordersTheLateValuesOfSeveralFilesIfTheyAgreeOrHaveText(String lateValue, String otherValues, String maximum)
+            throws IOException {
+        writeCsv("", lateValue);
+        copyLateFile(".csv", lateValue, otherValues);
+        assertThat(executeQuery("SELECT max(value) FROM t")).isEqualTo(executeQuery("VALUES '%s'".formatted(maximum)));
+    }
+
+    @Test
+    void comparesEachJsonFieldBetweenFiles() throws IOException {
+        writeJson("?", "{\"due\": null, \"id\": null}", "{\"due\": \"2024-10-28T02:30:00Z\", \"id\": \"17\"}");
+        copyLateFile(".jsonl", "Z\", \"id\": \"17", ".5Z\", \"id\": \"n/a");
+        assertThatThrownBy(() -> executeQuery("SELECT max(value.due) FROM t"))
+                .hasMessageContainingAll("cannot order", "a field in column value");
+        assertThat(executeQuery("SELECT max(value.id) FROM t")).isEqualTo(executeQuery("VALUES 'n/a'"));
     }
 
     @Test

@@ -73,6 +73,9 @@ class UnreadableHiddenValueTest {
         writeText(
                 schema.resolve("contracts_times/a.csv"),
                 header + "ann,EU,5,10:30\n".repeat(50_000) + "bob,US,70,9:15\nann,EU,5,11:45\n");
+        String times = header + "ann,EU,5,10:30\n".repeat(25_000);
+        writeText(schema.resolve("contracts_forms/a.csv"), times + "ann,EU,5,2024-10-28T02:30:00Z\n");
+        writeText(schema.resolve("contracts_forms/b.csv"), times + "bob,US,70,2024-10-28T02:30:00.5Z\n");
         writeText(schema.resolve("user_regions/a.csv"), "name,region\nann,EU\nbob,US\nviewer,EU\n");
         writeLegacyFile(schema.resolve("contracts_parquet/a.parquet"));
         DuckDb.writeParquet(
@@ -196,6 +199,15 @@ class UnreadableHiddenValueTest {
         assertThat(runQuery("by_region", sql)).isEqualTo("[[11:45]]");
         assertThat(runQuery("bob", sql)).isEqualTo("INVALID_CAST_ARGUMENT");
         assertThat(runQuery("owner", sql)).isEqualTo("TYPE_MISMATCH");
+    }
+
+    @Test
+    void conflictBetweenSplitsDoesNotShowWhetherTheHiddenRowMatches() {
+        String sql = "SELECT max(signed) FROM files.hr.contracts_forms WHERE salary < %d";
+        for (int salary : List.of(70, 71)) {
+            assertThat(runQuery("ann", sql.formatted(salary))).isEqualTo("TYPE_MISMATCH");
+            assertThat(runQuery("by_region", sql.formatted(salary))).isEqualTo("[[2024-10-28T02:30:00Z]]");
+        }
     }
 
     @Test

@@ -32,6 +32,7 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.plan.stage.FileFingerprint;
+import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
@@ -251,6 +252,12 @@ final class AttemptTracker {
                 .toList();
         Lists.partition(newFiles, LogRecord.FilesRead.MAX_FILE_COUNT)
                 .forEach(files -> context.getLog().appendDeferred(new LogRecord.FilesRead(summary, files)));
+        List<TextNotation> newForms = result.textNotations().stream()
+                .filter(form -> !run.getState().hasTextNotation(form))
+                .toList();
+        Lists.partition(newForms, LogRecord.TextNotationsRead.MAX_FORM_COUNT)
+                .forEach(forms ->
+                        context.getLog().appendDeferred(new LogRecord.TextNotationsRead(attempt.getId(), forms)));
         boolean deferred = stageComplete && wouldFinishWithUnreadablePage(stage);
         if (deferred) {
             deferCommit(attempt, summary, output);
