@@ -141,14 +141,16 @@ final class StatusEndpoints {
             // A resume that is still queued would otherwise continue the query.
             return killQuery(call);
         }
-        return status.hasFailedWithoutEffect()
-                ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204)
-                : HttpReply.ofText(
-                                HttpStatus.CONFLICT_409,
-                                status.successorId() == null
-                                        ? "Query " + queryId + " has finished or is committing its change"
-                                        : "Query " + queryId + " was resumed as query " + status.successorId())
-                        .withHeader(ProtocolHeaders.EFFECT, status.effect().name());
+        if (status.hasFailedWithoutEffect()) {
+            return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
+        }
+        QueryId successorId = status.successorId();
+        HttpReply refusal = successorId == null
+                ? HttpReply.ofText(
+                        HttpStatus.CONFLICT_409, "Query " + queryId + " has finished or is committing its change")
+                : HttpReply.ofText(HttpStatus.CONFLICT_409, "Query " + queryId + " was resumed as query " + successorId)
+                        .withHeader(ProtocolHeaders.SUCCESSOR_ID, successorId.value());
+        return refusal.withHeader(ProtocolHeaders.EFFECT, status.effect().name());
     }
 
     /** Counts a client request that a gateway has answered itself. */

@@ -101,8 +101,12 @@ public final class CancellationSender {
         QueryId targetId = mover.resolveQueryId(queryId);
         HttpReply reply = sendCancellation(
                 targetId, cancellation.withQueryId(targetId).createRequest(request.headers()), deadline);
-        // In the client protocol, the cancel of a finished read only closes it.
-        return cancellation.hasPagePath() && reply.status() == HttpStatus.CONFLICT_409
+        return cancellation.hasPagePath() ? toClientProtocolReply(reply) : reply;
+    }
+
+    /** Converts the reply to a cancel by ID. In the client protocol, the cancel of a finished read only closes it. */
+    static HttpReply toClientProtocolReply(HttpReply reply) {
+        return reply.status() == HttpStatus.CONFLICT_409 && !LateCancellations.isChangeOrResumed(reply)
                 ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204)
                 : reply;
     }

@@ -70,8 +70,7 @@ public final class LateCancellations implements AutoCloseable {
         QueryId queryId = request.queryId();
         boolean late = reply.status() == HttpStatus.CONFLICT_409
                 && !request.isKill()
-                && (request.hasPagePath()
-                        || reply.headers().contains(ProtocolHeaders.EFFECT, StatementEffect.CHANGE.name()));
+                && (request.hasPagePath() || isChangeOrResumed(reply));
         if (!late || recordedIds.putIfAbsent(queryId, true) != null) {
             return;
         }
@@ -85,6 +84,12 @@ public final class LateCancellations implements AutoCloseable {
                 .filter(report -> report.status() == HttpStatus.OK_200)
                 .ifPresent(report -> unwarnedUsers.put(
                         queryId, report.parseJson(Report.class).summary().user()));
+    }
+
+    /** Returns whether {@code refusal} of a cancel by ID has another reason than a finished read. */
+    static boolean isChangeOrResumed(HttpReply refusal) {
+        return refusal.headers().contains(ProtocolHeaders.EFFECT, StatementEffect.CHANGE.name())
+                || refusal.headers().contains(ProtocolHeaders.SUCCESSOR_ID);
     }
 
     /** Adds the warnings that {@code user} has not had yet to the last response of a statement, where every client reads them. */

@@ -47,7 +47,6 @@ import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.SegmentOptions;
 import dev.bobbin.http.protocol.ServerInfo;
-import dev.bobbin.http.protocol.StatementEffect;
 import dev.bobbin.http.protocol.StatementResponse;
 import dev.bobbin.http.protocol.SubmissionTokens;
 import io.micrometer.core.instrument.Counter;
@@ -560,12 +559,7 @@ public final class StatementProxy {
 
     private HttpReply cancelById(HttpCall call, Principal principal, @Nullable String slug)
             throws InterruptedException {
-        HttpReply reply = canceler.closeQuery(call.getQueryId(), slug, principal);
-        // In the client protocol, the cancel of a finished read only closes it.
-        return reply.status() == HttpStatus.CONFLICT_409
-                        && !reply.headers().contains(ProtocolHeaders.EFFECT, StatementEffect.CHANGE.name())
-                ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204)
-                : relay(reply);
+        return relay(CancellationSender.toClientProtocolReply(canceler.closeQuery(call.getQueryId(), slug, principal)));
     }
 
     /** Only a queued query, or one whose cluster this gateway does not know, needs the store. */

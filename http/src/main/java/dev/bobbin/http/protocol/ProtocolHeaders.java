@@ -59,6 +59,8 @@ public final class ProtocolHeaders {
     public static final String CLUSTER_REFUSAL = "X-Bobbin-Cluster-Refusal";
     /** In the response to a poll with {@link #CREDENTIALS_EXPIRED}: the {@link StatementEffect} unless a later poll starts the query. */
     public static final String EFFECT = "X-Bobbin-Effect";
+    /** In the refusal of a cancel by ID: the latest query that has resumed its target. */
+    public static final String SUCCESSOR_ID = "X-Bobbin-Successor-Id";
     /** In a response: it has no {@code nextUri}. */
     public static final String LAST_RESPONSE = "X-Bobbin-Last-Response";
 

@@ -49,6 +49,7 @@ final class ScriptedQuery {
     volatile Failure uncommittedFailure;
 
     volatile boolean resumable;
+    volatile QueryId successorId;
     volatile boolean started;
     volatile boolean heartbeatReceived;
     volatile boolean cancelReceived;
@@ -172,7 +173,7 @@ final class ScriptedQuery {
                     default -> StatementEffect.NONE;
                 },
                 resumable,
-                null);
+                successorId);
     }
 
     private QueryResult getResult() {
