@@ -102,6 +102,11 @@ final class LargeParquetTable implements TableContents, ColumnarTable {
     }
 
     @Override
+    public Map<List<Integer>, String> getOrderErrors(Column column) {
+        return schema.getOrderErrors(column);
+    }
+
+    @Override
     public List<Column> getHiddenColumns() {
         return schema.directory().getHiddenColumns();
     }

@@ -60,7 +60,8 @@ final class ParquetFormat implements TableFormat {
             TableDirectory directory,
             TableDeclaration declaration,
             BiFunction<String, DirectoryFilter, List<FileEntry>> lister) {
-        ParquetSchema schema = new ParquetSchema(directory, declaration.resolveColumns(Map.of(), List.of()), Map.of());
+        ParquetSchema schema =
+                new ParquetSchema(directory, declaration.resolveColumns(Map.of(), List.of()), Map.of(), Map.of());
         return new DeclaredTable(storage, selections, schema, lister);
     }
 

@@ -10,10 +10,19 @@ import java.util.Map;
  * The columns of a Parquet table, which all selections of its files share.
  *
  * @param conflicts an error message for each column about whose type two files disagree
+ * @param orderErrors by the name of a partition column
  */
-record ParquetSchema(TableDirectory directory, List<Column> columns, Map<String, String> conflicts) {
+record ParquetSchema(
+        TableDirectory directory,
+        List<Column> columns,
+        Map<String, String> conflicts,
+        Map<String, Map<List<Integer>, String>> orderErrors) {
     ParquetSchema {
         directory = directory.withHiddenColumns(columns);
+    }
+
+    Map<List<Integer>, String> getOrderErrors(Column column) {
+        return orderErrors.getOrDefault(column.name(), Map.of());
     }
 
     void requireCommonType(Column column) {

@@ -198,6 +198,11 @@ final class ParquetTable extends CountedTable implements TableContents, Columnar
     }
 
     @Override
+    public Map<List<Integer>, String> getOrderErrors(Column column) {
+        return schema.getOrderErrors(column);
+    }
+
+    @Override
     public List<Column> getHiddenColumns() {
         return directory.getHiddenColumns();
     }

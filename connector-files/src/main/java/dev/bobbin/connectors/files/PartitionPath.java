@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.files;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
@@ -63,16 +64,21 @@ record PartitionPath(Map<String, Optional<String>> values, Set<String> ambiguous
 
     /** Returns BIGINT or DATE for each key if that keeps the text of all its values, and otherwise VARCHAR. */
     static Map<String, Type> inferTypes(List<PartitionPath> paths) {
+        return new LinkedHashMap<>(Maps.transformValues(collectValues(paths), PartitionPath::inferType));
+    }
+
+    static Type inferType(Set<String> values) {
+        Type type = TypeInference.inferType(values);
+        return type == SimpleType.BIGINT || type == SimpleType.DATE ? type : VarcharType.VARCHAR;
+    }
+
+    /** Returns the distinct values other than NULL by key. */
+    static Map<String, Set<String>> collectValues(List<PartitionPath> paths) {
         Map<String, Set<String>> texts = new LinkedHashMap<>();
         for (PartitionPath path : paths) {
             path.values.forEach((key, value) -> value.ifPresent(texts.computeIfAbsent(key, _ -> new HashSet<>())::add));
         }
-        Map<String, Type> types = new LinkedHashMap<>();
-        texts.forEach((key, values) -> {
-            Type type = TypeInference.inferType(values);
-            types.put(key, type == SimpleType.BIGINT || type == SimpleType.DATE ? type : VarcharType.VARCHAR);
-        });
-        return types;
+        return texts;
     }
 
     /** Returns the keys with the types of this path's values alone, which are {@code unknown} for NULL. */

@@ -76,7 +76,12 @@ final class SchemaUnion {
                 emptyLeaves.stream(),
                 (file, leaves) -> union.addFile(file.entry(), file.footer(), leaves));
         union.conflicts.keySet().removeAll(declaredNames);
-        return new ParquetSchema(directory, union.getColumns(directory.listPartitions(files)), union.conflicts);
+        List<PartitionPath> partitions = directory.listPartitions(files);
+        return new ParquetSchema(
+                directory,
+                union.getColumns(partitions),
+                union.conflicts,
+                declaration.findPartitionOrderErrors(union.types.keySet(), partitions));
     }
 
     /** Returns the columns that some file lacks, or has with another type. */

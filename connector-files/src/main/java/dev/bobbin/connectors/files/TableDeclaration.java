@@ -8,10 +8,12 @@ import com.google.common.collect.Maps;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.InputFile;
 import dev.bobbin.formats.table.TypeParser;
+import dev.bobbin.formats.text.PartitionOrder;
 import dev.bobbin.formats.text.TextOptions;
 import dev.bobbin.spi.ConnectorErrorCode;
 import java.util.LinkedHashMap;
@@ -168,5 +170,25 @@ record TableDeclaration(
         return types.entrySet().stream()
                 .map(entry -> new Column(entry.getKey(), entry.getValue()))
                 .toList();
+    }
+
+    /** Returns the order errors by column name, for the partition keys that {@link #resolveColumns} infers as {@code varchar}. */
+    Map<String, Map<List<Integer>, String>> findPartitionOrderErrors(
+            Set<String> storedNames, List<PartitionPath> partitions) {
+        Map<String, Map<List<Integer>, String>> errors = new LinkedHashMap<>();
+        PartitionPath.collectValues(partitions).forEach((key, values) -> {
+            if (!columns.containsKey(key)
+                    && !(inferColumns && storedNames.contains(key))
+                    && PartitionPath.inferType(values) instanceof VarcharType) {
+                PartitionOrder.findCause(values)
+                        .ifPresent(cause -> errors.put(key, Map.of(List.of(), describeOrderError(cause))));
+            }
+        });
+        return errors;
+    }
+
+    static String describeOrderError(String cause) {
+        return "it is read as text because it has %s. Convert it in the query, or declare its type in %s, as varchar to compare the text"
+                .formatted(cause, TextOptions.DECLARATION_FILE_NAME);
     }
 }

@@ -169,13 +169,11 @@ final class TextFormat implements TableFormat {
             orderChecks.put(name, inference.listOrderChecks(complete));
             orderErrors.put(
                     name,
-                    Maps.transformValues(
-                            inference.listTextCauses(complete),
-                            cause ->
-                                    "it is read as text because it has %s. Convert it in the query, or declare its type in %s, as varchar to compare the text"
-                                            .formatted(cause, TextOptions.DECLARATION_FILE_NAME)));
+                    Maps.transformValues(inference.listTextCauses(complete), TableDeclaration::describeOrderError));
         });
-        List<Column> columns = declaration.resolveColumns(types, Lists.transform(files, directory::getPartition));
+        List<PartitionPath> partitions = directory.listPartitions(files);
+        List<Column> columns = declaration.resolveColumns(types, partitions);
+        orderErrors.putAll(declaration.findPartitionOrderErrors(types.keySet(), partitions));
         TableDirectory table = directory.withHiddenColumns(columns);
         List<FileHead> sampledHeads =
                 heads.stream().filter(head -> head.sampleEndOffset() > 0).toList();

@@ -1,6 +1,7 @@
 package dev.bobbin.formats.text;
 
 import dev.bobbin.plan.stage.TextNotation;
+import java.math.BigInteger;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class LocalNotations {
     static final Pattern MISSING_VALUE =
             Pattern.compile("#?n/?a|nan|nat|null|nil|none|unknown|missing|\\\\N|[-?.]", Pattern.CASE_INSENSITIVE);
+
+    /** Further markers, which are no evidence about a file's header. */
+    private static final Pattern PLACEHOLDER = Pattern.compile(
+            "[<(\\[](?:n/?a|null|nil|none|blank|missing)[>)\\]]|n\\.a\\.?|[-–—]{1,3}|\\.{2,3}|…",
+            Pattern.CASE_INSENSITIVE);
+
     private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#[A-Z/0]{3,6}[!?]");
 
     /** Has no digit but an exponent after a slash, as in {@code kg/m3}, unlike a code. */
@@ -22,10 +29,11 @@ final class LocalNotations {
     private static final String CURRENCY =
             "(?:[A-Z]{0,2}\\p{Sc}|EUR|USD|GBP|CHF|JPY|CNY|INR|CAD|AUD|SEK|NOK|DKK|PLN|CZK|kr\\.?|zł)";
 
-    /** Matches {@code 7,25}, {@code 1,250.5}, {@code 1 250,50 €}, {@code 1,20,000}, {@code (7.25)}, {@code 30,00-}, {@code 7%} and the zero {@code $ -}. */
+    /** Matches {@code 7,25}, {@code 1,250.5}, {@code 1 250,50 €}, {@code 1,20,000}, {@code (7.25)}, {@code 30,00-}, {@code 7%}, {@code ,5} and the zero {@code $ -}. */
     private static final Pattern NUMBER = Pattern.compile("[(+\\-−]?(?:" + CURRENCY
             + "\\h*+)?[(+\\-−]?(?:0|[1-9]\\d{0,37}|[1-9]\\d{0,2}([.,'’\\h])(?:\\d\\d\\1){0,5}\\d{3}(?:\\1\\d{3}){0,10})"
             + "(?:(?!\\1)[.,]\\d{1,38}(?:[eE][+-]\\d{1,3})?)?-?(?:\\h*+(?:%|" + CURRENCY + "))?\\)?"
+            + "|[+\\-−]?(?:" + CURRENCY + ")?[.,]\\d{1,38}%?"
             + "|" + CURRENCY + "\\h*+-|-\\h*+" + CURRENCY);
 
     /** Codes and IP addresses that {@link #NUMBER} matches too. */
@@ -37,7 +45,11 @@ final class LocalNotations {
     /** Databases write the years 1 and 9999 for an open range. */
     private static final String YEAR = "(?:1[7-9]\\d\\d|2\\d\\d\\d|0001|9999)";
 
-    private static final String MONTH = "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\\.?";
+    /** The English names and their European cognates, but no other word with their prefix, such as {@code Market}. */
+    private static final String MONTH =
+            "(?:jan(?:uar[iy]?|v|vier|eiro)?|feb(?:r|ruar[iy]?|rero|braio)?|mar(?:ch|s|zo)?|apr(?:ile?)?|mayo?"
+                    + "|jun(?:[ei]|[hi]o)?|jul(?:[iy]|[hi]o)?|aug(?:ust(?:i|us)?)?|sep(?:t(?:i?emb(?:er|re))?)?|oct(?:[ou]b(?:er|re))?"
+                    + "|nov(?:i?emb(?:er|r[eo]))?|dec(?:emb(?:er|re))?)\\.?";
 
     private static final String TIME = "\\d\\d?:\\d\\d(?::[\\d.]{2,12})?(?:\\h?[ap]m)?";
 
@@ -70,12 +82,20 @@ final class LocalNotations {
 
     private static final Pattern UTC_SUFFIX = Pattern.compile("(?:Z|UTC|\\+00(?::?00)?)$");
 
+    /** A longer integer with a plus sign may be a telephone number. */
+    private static final int MAX_SIGNED_DIGIT_COUNT = 6;
+
+    private static final int ISO_DATE_LENGTH = "2024-01-01".length();
+
     enum Cause {
         OFFSET("timestamps with different offsets, zones or fractional digits"),
         LOCAL_NUMBER("numbers with separators or units, such as decimal commas"),
         LOCAL_DATE("dates or times that are not in the ISO format"),
         MARKER("markers such as n/a among numbers or dates, which nullValues can name"),
-        FIRST_ROW("text in its first row, such as a unit, above numbers or dates");
+        FIRST_ROW("text in its first row, such as a unit, above numbers or dates"),
+        SEPARATOR("timestamps with a T beside timestamps with a space"),
+        CODE_LIKE_NUMBER("integers with a plus sign, -0, or integers beyond a bigint"),
+        JSON_STRING("empty strings or quoted numbers among numbers");
 
         private final String description;
 
@@ -84,10 +104,27 @@ final class LocalNotations {
         }
     }
 
+    /** The kinds of values that give a {@link Cause} only in a combination. */
+    enum Trait {
+        UNQUOTED_NUMBER,
+        NEGATIVE_NUMBER,
+        INTEGER_WITH_PLUS,
+        QUOTED_NUMBER,
+        BLANK_STRING,
+        T_SEPARATOR,
+        SPACE_SEPARATOR
+    }
+
     /** The state after values without ordinary text. */
-    record Summary(List<Cause> causes, @Nullable String timestampFormat, long valueCount, long codeCount) {}
+    record Summary(
+            List<Cause> causes,
+            List<Trait> traits,
+            @Nullable String timestampFormat,
+            long valueCount,
+            long codeCount) {}
 
     private final Set<Cause> causes = EnumSet.noneOf(Cause.class);
+    private final Set<Trait> traits = EnumSet.noneOf(Trait.class);
     private @Nullable String timestampFormat;
     private long valueCount;
 
@@ -100,6 +137,7 @@ final class LocalNotations {
 
     LocalNotations(Summary summary) {
         causes.addAll(summary.causes());
+        traits.addAll(summary.traits());
         timestampFormat = summary.timestampFormat();
         valueCount = summary.valueCount();
         codeCount = summary.codeCount();
@@ -107,6 +145,7 @@ final class LocalNotations {
 
     static boolean isMarker(String text) {
         return MISSING_VALUE.matcher(text).matches()
+                || PLACEHOLDER.matcher(text).matches()
                 || NumberText.isNonFiniteWord(text)
                 || SPREADSHEET_ERROR.matcher(text).matches();
     }
@@ -115,7 +154,7 @@ final class LocalNotations {
     static boolean isOrdinaryText(String text) {
         LocalNotations notations = new LocalNotations();
         notations.addValue(text, false);
-        return notations.hasOrdinaryText || notations.codeCount > 0;
+        return notations.hasOrdinaryText() || notations.codeCount > 0;
     }
 
     void addValue(String text, boolean isInFirstRow) {
@@ -135,9 +174,13 @@ final class LocalNotations {
                             : "")
                     + zoned.group(3));
         } else if (number != null && number.notation() != NumberText.Notation.NON_FINITE) {
+            addNumber(number);
+        } else if (TextValues.isTemporal(text)) {
             valueCount++;
-            hasOrdinaryText = number.isCode();
-        } else if (TextValues.isTemporal(text) || PADDED_DATE.matcher(text).matches()) {
+            if (text.length() > ISO_DATE_LENGTH) {
+                addTrait(text.charAt(ISO_DATE_LENGTH) == 'T' ? Trait.T_SEPARATOR : Trait.SPACE_SEPARATOR);
+            }
+        } else if (PADDED_DATE.matcher(text).matches()) {
             valueCount++;
         } else if (NUMBER.matcher(text).matches()) {
             valueCount++;
@@ -155,6 +198,58 @@ final class LocalNotations {
         }
     }
 
+    private void addNumber(NumberText number) {
+        String text = number.text();
+        valueCount++;
+        addTrait(Trait.UNQUOTED_NUMBER);
+        if (text.startsWith("-")) {
+            addTrait(Trait.NEGATIVE_NUMBER);
+        }
+        if (!number.isCode()) {
+            return;
+        }
+        if (number.hasLeadingZero()) {
+            hasOrdinaryText = true;
+        } else if (text.startsWith("+") && number.integerDigitCount() <= MAX_SIGNED_DIGIT_COUNT) {
+            addTrait(Trait.INTEGER_WITH_PLUS);
+        } else if (!text.startsWith("+") && new BigInteger(text).bitLength() <= Long.SIZE) {
+            causes.add(Cause.CODE_LIKE_NUMBER);
+        } else {
+            hasOrdinaryText = true;
+        }
+    }
+
+    /** Adds a string of a JSON file. */
+    void addString(String text) {
+        NumberText number = NumberText.parse(text);
+        if (text.isBlank()) {
+            addTrait(Trait.BLANK_STRING);
+        } else if (number == null) {
+            addValue(text, false);
+        } else if (number.isCode()) {
+            hasOrdinaryText = true;
+        } else {
+            valueCount++;
+            addTrait(Trait.QUOTED_NUMBER);
+        }
+    }
+
+    private void addTrait(Trait trait) {
+        if (!traits.add(trait)) {
+            return;
+        }
+        if (traits.contains(Trait.T_SEPARATOR) && traits.contains(Trait.SPACE_SEPARATOR)) {
+            causes.add(Cause.SEPARATOR);
+        }
+        if (traits.contains(Trait.INTEGER_WITH_PLUS) && traits.contains(Trait.NEGATIVE_NUMBER)) {
+            causes.add(Cause.CODE_LIKE_NUMBER);
+        }
+        if (traits.contains(Trait.UNQUOTED_NUMBER)
+                && (traits.contains(Trait.QUOTED_NUMBER) || traits.contains(Trait.BLANK_STRING))) {
+            causes.add(Cause.JSON_STRING);
+        }
+    }
+
     private void addTimestampFormat(@Nullable String format) {
         if (timestampFormat == null) {
             timestampFormat = format;
@@ -165,16 +260,19 @@ final class LocalNotations {
 
     /** Returns whether the values so far are numbers or dates whose order as text can differ from their own. */
     boolean mayBeMisordered() {
-        return !hasOrdinaryText && valueCount > 0 && !causes.isEmpty();
+        return !hasOrdinaryText() && valueCount > 0 && !causes.isEmpty();
     }
 
+    /** Returns whether there are values so far, and all are markers or blank strings. */
     boolean hasOnlyMarkers() {
-        return !hasOrdinaryText && valueCount == 0 && causes.equals(EnumSet.of(Cause.MARKER));
+        return !hasOrdinaryText()
+                && valueCount == 0
+                && (causes.isEmpty() ? traits.contains(Trait.BLANK_STRING) : causes.equals(EnumSet.of(Cause.MARKER)));
     }
 
     /** Returns whether the values so far are timestamps with one offset, which daylight saving time may change. */
     boolean mayChangeOffset() {
-        return !hasOrdinaryText
+        return !hasOrdinaryText()
                 && causes.isEmpty()
                 && timestampFormat != null
                 && !UTC_SUFFIX.matcher(timestampFormat).find();
@@ -204,8 +302,11 @@ final class LocalNotations {
         return character >= '0' && character <= '9';
     }
 
+    /** A quoted number is a code unless others have no quotes, and so is {@code +49} unless others are negative. */
     boolean hasOrdinaryText() {
-        return hasOrdinaryText;
+        return hasOrdinaryText
+                || (traits.contains(Trait.QUOTED_NUMBER) && !traits.contains(Trait.UNQUOTED_NUMBER))
+                || (traits.contains(Trait.INTEGER_WITH_PLUS) && !traits.contains(Trait.NEGATIVE_NUMBER));
     }
 
     boolean hasTextInFirstRow() {
@@ -214,15 +315,17 @@ final class LocalNotations {
 
     /** Returns the form of values that have no ordinary text, and no {@linkplain #describeLateCauses cause} among themselves. */
     TextNotation toForm(long partId, String partName) {
+        String separator =
+                traits.contains(Trait.T_SEPARATOR) ? "T" : traits.contains(Trait.SPACE_SEPARATOR) ? " " : null;
         return new TextNotation(
                 partId,
                 partName,
                 valueCount > codeCount ? TextNotation.Kind.TEMPORAL_VALUES : TextNotation.Kind.MARKERS,
-                timestampFormat);
+                timestampFormat == null ? separator : timestampFormat);
     }
 
     Summary summarizeValues() {
-        return new Summary(List.copyOf(causes), timestampFormat, valueCount, codeCount);
+        return new Summary(List.copyOf(causes), List.copyOf(traits), timestampFormat, valueCount, codeCount);
     }
 
     void addOrdinaryText() {
@@ -231,6 +334,7 @@ final class LocalNotations {
 
     void addAll(LocalNotations other) {
         causes.addAll(other.causes);
+        other.traits.forEach(this::addTrait);
         valueCount += other.valueCount;
         codeCount += other.codeCount;
         hasOrdinaryText |= other.hasOrdinaryText;
@@ -239,7 +343,7 @@ final class LocalNotations {
 
     /** Returns what keeps the column's numbers or dates from being read as such. It names no value, which the user may not be allowed to see. */
     Optional<String> describeCauses() {
-        return hasOrdinaryText || valueCount < 2 || valueCount == codeCount || causes.isEmpty()
+        return hasOrdinaryText() || valueCount < 2 || valueCount == codeCount || causes.isEmpty()
                 ? Optional.empty()
                 : Optional.of(joinCauses());
     }

@@ -58,13 +58,17 @@ record NumberText(String text, Notation notation, int integerDigitCount, int sca
 
     /** Returns whether a number would lose a part of the text: a leading zero, an integer's plus sign, or digits beyond a bigint. */
     boolean isCode() {
-        if (integerDigitCount > 1 && text.charAt(getSignLength(text)) == '0') {
+        if (hasLeadingZero()) {
             return true;
         }
         return notation == Notation.INTEGER
                 && (text.charAt(0) == '+'
                         || text.equals("-0")
                         || (integerDigitCount > MAX_SAFE_LONG_DIGIT_COUNT && Longs.tryParse(text) == null));
+    }
+
+    boolean hasLeadingZero() {
+        return integerDigitCount > 1 && text.charAt(getSignLength(text)) == '0';
     }
 
     /** Returns whether the nearest double keeps all digits. */

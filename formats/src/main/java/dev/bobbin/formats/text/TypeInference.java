@@ -105,11 +105,7 @@ public final class TypeInference {
     void addString(String text) {
         Kind kind = TextValues.classifyText(text);
         kinds.add(kind == Kind.DATE || kind == Kind.TIMESTAMP ? kind : Kind.TEXT);
-        if (kind == Kind.NUMBER) {
-            notations.addOrdinaryText();
-        } else {
-            notations.addValue(text, false);
-        }
+        notations.addString(text);
     }
 
     /** Registers a code that looks like a number. */

@@ -175,7 +175,9 @@ class LateTextOrderTest {
         String sql = "SELECT max(%s) FROM t".formatted(expression);
         writeJson(field, "\"NA\"", "null~9~10");
         assertThatThrownBy(() -> executeQuery(sql)).hasMessageContainingAll("line 1002: cannot order", "markers");
-        writeJson(field, "\"NA\"", "9~\"10\"");
+        writeJson(field, "\"NA\"", "9~\"ten\"");
+        assertThat(executeQuery(sql)).isEqualTo(executeQuery("VALUES 'ten'"));
+        writeJson(field, "\"NA\"", "\"9\"~\"10\"");
         assertThat(executeQuery(sql)).isEqualTo(executeQuery("VALUES 'NA'"));
     }
 

@@ -79,6 +79,8 @@ class TextOrderTest {
             31-Dec-23~Apr 19, 2024 | dates
             2024/9/30~2024/12/25 | dates
             Jan-24~Dec-24 | dates
+            January 24~February 24~March 24~April 24~May 24~June 24~July 24~August 24 | dates
+            Sept. 2024~September 2024~October 2024~November 2024~December 2024~Januar 2025 | dates
             9:30~14:15 | times
             2024-10-27 02:30:00+02~2024-10-27 02:10:00+01 | offsets
             2024-01-01T10:00:00+02:00~2024-01-01T09:00:00Z | offsets
@@ -102,6 +104,12 @@ class TextOrderTest {
             2024-01-01 10:00:00 Asia/Tokyo~2024-01-01 09:00:00 Europe/Paris | offsets
             9~n/a~10~#DIV/0! | markers
             10.50~10.5~9.25 | codes
+            2024-01-01T09:00:00~2024-01-01 18:00:00~2024-01-01 | with a space
+            9~100~<NA>~(null)~--~..~– | markers
+            9,1~10,25~,5 | decimal commas
+            +5~+10~-9~0 | plus sign
+            9~-0~10 | -0
+            9~18446744073709551615~25 | beyond a bigint
             """)
     void refusesTheOrderUntilTextIsDeclared(String values, String cause) throws IOException {
         writeValues(values);
@@ -131,6 +139,13 @@ class TextOrderTest {
                 "12 Main~9 Elm",
                 "9A~12A",
                 "NA~EU",
+                "Market 01~Market 12",
+                "Decile 10~Deck 11~Junction 2024",
+                "+49~+1~+353",
+                "+4915112345678~-1~+12025550123",
+                "+0100~-0500",
+                "8944500102198304826~89445001021983048261",
+                "2024-01-01~2024-01-01T09:00:00",
                 "AUD-1001~AUD-17",
                 "CAD1001~CAD22",
                 "10.100.200.150~10.100.200.151",
@@ -321,6 +336,35 @@ class TextOrderTest {
     void refusesTheOrderOfJsonNumbersBesideAMarker() throws IOException {
         writeFile("a.jsonl", "{\"value\": 9}\n{\"value\": \"n/a\"}\n{\"value\": 10}\n");
         assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t")).hasMessageContaining("markers");
+    }
+
+    private void writeJsonValues(String values) throws IOException {
+        writeFile("a.jsonl", "{\"value\": " + values.replace("~", "}\n{\"value\": ") + "}\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            9~100~""~25 | empty strings
+            "7"~9~100 | quoted numbers
+            "12/31/2023"~""~"01/15/2024" | ISO format
+            """)
+    void refusesTheOrderOfJsonValuesBesideAStringThatIsNoText(String values, String cause) throws IOException {
+        writeJsonValues(values);
+        assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t")).hasMessageContaining(cause);
+        writeJsonValues("\"\"~".repeat(60_000) + values);
+        assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t")).hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "9"~""~"100"~"n/a" | n/a
+            99999~"01234"~10115 | 99999
+            "2024-01-31"~""~"2024-02-01" | 2024-02-01
+            "2024-01-31T10:00:00+02:00"~""~"2024-02-01T10:00:00+02:00" | 2024-02-01T10:00:00+02:00
+            """)
+    void ordersJsonStringsThatAreCodesOrInOrder(String values, String maximum) throws IOException {
+        writeJsonValues("\"\"~".repeat(60_000) + values);
+        assertThat(executeQuery("SELECT max(value) FROM t")).isEqualTo(executeQuery("VALUES '%s'".formatted(maximum)));
     }
 
     @Test

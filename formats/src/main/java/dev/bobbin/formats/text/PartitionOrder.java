@@ -1,0 +1,32 @@
+package dev.bobbin.formats.text;
+
+import com.google.common.collect.Comparators;
+import java.math.BigDecimal;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides whether a {@code varchar} partition key can be ordered. All of its values are known, so numbers are refused only if they are misordered. */
+public final class PartitionOrder {
+    private PartitionOrder() {}
+
+    /** Returns why the order of {@code texts} is not that of their numbers or dates. A marker such as {@code unknown} is no cause. */
+    public static Optional<String> findCause(Collection<String> texts) {
+        List<String> values = texts.stream()
+                .filter(text -> !text.isBlank() && !LocalNotations.isMarker(text))
+                .toList();
+        LocalNotations notations = new LocalNotations();
+        values.forEach(text -> notations.addValue(text, false));
+        if (notations.hasOrdinaryText()) {
+            return Optional.empty();
+        }
+        if (!values.stream().allMatch(text -> NumberText.parse(text) != null)) {
+            return notations.describeCauses();
+        }
+        return Comparators.isInOrder(
+                        values.stream().sorted().map(BigDecimal::new).toList(), Comparator.naturalOrder())
+                ? Optional.empty()
+                : Optional.of("numbers that are not all integers, or markers such as null among numbers");
+    }
+}
