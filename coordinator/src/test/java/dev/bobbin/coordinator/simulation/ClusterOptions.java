@@ -42,6 +42,9 @@ final class ClusterOptions {
     /** For how long an attempt whose write was refused runs on after it gets new spool nodes. */
     long resumedWriteMillis;
 
+    /** The probability that an attempt waits for other spool nodes after a refused write, instead of failing. */
+    double resumableWriteChance = 0.9;
+
     /** If not null, attempts contend for the cores and links of {@link SimulatedMachines}, and this replaces their stage's task time. */
     Function<TaskId, SimulatedMachines.Demand> taskDemands;
 

@@ -462,7 +462,7 @@ final class SimulatedWorker extends SimulatedProcess {
         AttemptResult result = runAttempt(attempt, getStage(attemptId.taskId()));
         attempt.writeRefused = result instanceof AttemptFailed failed
                 && failed.failure().hasCode(SpoolErrorCode.SPOOL_FULL)
-                && events.drawChance(0.9);
+                && events.drawChance(cluster.options.resumableWriteChance);
         if (attempt.writeRefused) {
             return;
         }

@@ -15,29 +15,21 @@ import dev.bobbin.coordinator.state.StageState;
 import dev.bobbin.spool.SpaceLimits;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Suspends the queries whose writes find the spool full, frees space for them, and preempts or fails one if that is not enough. */
 public final class SpaceShortages {
-    /** Freeing less than this fraction of the spool's capacity is not expected to end a shortage. */
-    private static final double MIN_USEFUL_FRACTION = 0.01;
-
     private static final double MIN_FREE_FRACTION = 0.25;
 
     /** A checkpoint is worth more than a consumed stage, so it stays until less than this fraction is free. */
     private static final double MIN_FREE_FRACTION_WITH_CHECKPOINTS = 0.1;
-
-    private static final long PREEMPTION_CHECK_MILLIS = 1000;
 
     private final LeaderContext context;
     private final LiveQueries queries;
     private final SpoolCapacity capacity;
     private final EndedQueries endedQueries;
     private final Checkpoints checkpoints;
-    private final Set<QueryRun> preemptedRuns = new HashSet<>();
+    private final Preemptions preemptions;
 
     /** No query fails before this time, because space that was freed may not be reported yet. */
     private long nextFailureMillis = Long.MIN_VALUE;
@@ -53,6 +45,7 @@ public final class SpaceShortages {
         this.capacity = capacity;
         this.endedQueries = endedQueries;
         this.checkpoints = checkpoints;
+        this.preemptions = new Preemptions(context, queries, capacity);
     }
 
     /**
@@ -138,7 +131,7 @@ public final class SpaceShortages {
 
     /**
      * After the timeout, preempts or fails a query that is over its reservation, or else the one that waits. One that can be preempted goes
-     * first, and then the one that is furthest over.
+     * first, and then the one that is furthest over. A query that has resumed early is suspended before any of those.
      */
     private void resolveShortage(QueryRun waiting, long startMillis, long neededBytes) {
         if (fillsSpoolAlone(waiting, neededBytes)) {
@@ -146,7 +139,8 @@ public final class SpaceShortages {
             return;
         }
         long remainingBytes = Math.max(
-                capacity.estimatePeakBytes(waiting) - SpoolCapacity.getNeededBytes(waiting), getMinUsefulBytes());
+                capacity.estimatePeakBytes(waiting) - SpoolCapacity.getNeededBytes(waiting),
+                capacity.getMinUsefulBytes());
         if (context.getMillis() >= nextFailureMillis) {
             recordFreedSpace(checkpoints.releaseSpace(remainingBytes));
         }
@@ -155,68 +149,33 @@ public final class SpaceShortages {
                         < Math.max(
                                 nextFailureMillis,
                                 startMillis + context.getSettings().spoolSpaceTimeoutMillis())
-                || endedQueries.shouldAwaitEvictions(getMinUsefulBytes(), context.getMillis() - startMillis)) {
+                || endedQueries.shouldAwaitEvictions(capacity.getMinUsefulBytes(), context.getMillis() - startMillis)) {
+            return;
+        }
+        Optional<QueryRun> earlyResumed = preemptions.findEarlyResumedVictim();
+        if (earlyResumed.isPresent()) {
+            suspendQuery(earlyResumed.get());
             return;
         }
         queries.getRunning().stream()
-                .filter(run ->
-                        capacity.getOverrunBytes(run) > 0 && SpoolCapacity.getHeldBytes(run) >= getMinUsefulBytes())
-                .max(Comparator.comparing(this::canPreempt).thenComparingLong(capacity::getOverrunBytes))
+                .filter(run -> capacity.getOverrunBytes(run) > 0
+                        && SpoolCapacity.getHeldBytes(run) >= capacity.getMinUsefulBytes())
+                .max(Comparator.comparing(preemptions::canPreempt).thenComparingLong(capacity::getOverrunBytes))
                 .or(() -> shouldWaitForResults(waiting, startMillis) ? Optional.empty() : Optional.of(waiting))
                 .ifPresent(this::preemptOrFail);
     }
 
-    /**
-     * A query that holds mostly unfinished objects gives those up, and waits for the other large queries. That loses no saved work. It
-     * happens once, so that a query with endless output does not fill the spool again and again.
-     */
     private void preemptOrFail(QueryRun victim) {
-        preemptedRuns.removeIf(QueryRun::hasEnded);
-        if (!canPreempt(victim)) {
+        if (preemptions.canPreempt(victim)) {
+            suspendQuery(victim);
+        } else {
             failQuery(victim);
-            return;
         }
-        preemptedRuns.add(victim);
-        victim.startWaiting(
-                QueryRun.WaitCause.SPOOL_PREEMPTION,
-                "spool space, until queries that filled it at the same time have ended");
-        recordFreedSpace(getUnsavedBytes(victim));
-        resumeAfter(
-                victim,
-                listCompetitors(victim),
-                context.getMillis() + context.getSettings().maxQueuedMillis());
     }
 
-    private boolean canPreempt(QueryRun run) {
-        return getUnsavedBytes(run) >= Math.max(getMinUsefulBytes(), SpoolCapacity.getHeldBytes(run) / 2)
-                && !preemptedRuns.contains(run)
-                && !listCompetitors(run).isEmpty();
-    }
-
-    private static long getUnsavedBytes(QueryRun run) {
-        return SpoolCapacity.getHeldBytes(run) - SpoolCapacity.getNeededBytes(run);
-    }
-
-    private List<QueryRun> listCompetitors(QueryRun victim) {
-        return queries.getRunning().stream()
-                .filter(run -> run != victim
-                        && !context.isFailing(run.getId())
-                        && !run.isWaitingFor(QueryRun.WaitCause.SPOOL_PREEMPTION)
-                        && SpoolCapacity.getHeldBytes(run) >= getMinUsefulBytes())
-                .toList();
-    }
-
-    private void resumeAfter(QueryRun run, List<QueryRun> competitors, long deadlineMillis) {
-        context.schedule(run.getId(), PREEMPTION_CHECK_MILLIS, () -> {
-            if (run.hasEnded()
-                    || competitors.stream().allMatch(QueryRun::hasEnded)
-                    || context.getMillis() >= deadlineMillis) {
-                run.stopWaiting(QueryRun.WaitCause.SPOOL_PREEMPTION);
-                context.requestPass();
-            } else {
-                resumeAfter(run, competitors, deadlineMillis);
-            }
-        });
+    private void suspendQuery(QueryRun victim) {
+        preemptions.suspendQuery(victim);
+        recordFreedSpace(SpoolCapacity.getUnsavedBytes(victim));
     }
 
     /** Returns whether the query holds nearly all space for task output and needs more than that, so that no wait can help it. */
@@ -225,7 +184,7 @@ public final class SpaceShortages {
                 SpaceLimits.TASK_OUTPUT_FRACTION * capacity.findInstalledBytes().orElse(Long.MAX_VALUE);
         long nextBytes = SpoolCapacity.getHeldBytes(run) + neededBytes;
         return capacity.includesDataCaches()
-                && nextBytes > limitBytes - getMinUsefulBytes()
+                && nextBytes > limitBytes - capacity.getMinUsefulBytes()
                 && Math.max((double) nextBytes, SpoolCapacity.projectNeededBytes(run.getState())) > limitBytes;
     }
 
@@ -239,7 +198,7 @@ public final class SpaceShortages {
                 >= EndedQueries.UNREAD_RESULT_IDLE_MILLIS
                         + context.getSettings().spoolSpaceTimeoutMillis();
         return endedQueries.sumMatchingBytes(query -> !timedOut || endedQueries.isDueWithinWait(query, startMillis))
-                        >= getMinUsefulBytes()
+                        >= capacity.getMinUsefulBytes()
                 && run.getState().getRunMillis(context.getEpochMillis()) - outageMillis
                         >= EndedQueries.UNREAD_RESULT_IDLE_MILLIS;
     }
@@ -254,12 +213,8 @@ public final class SpaceShortages {
     }
 
     private void recordFreedSpace(long freedBytes) {
-        if (freedBytes >= getMinUsefulBytes()) {
+        if (freedBytes >= capacity.getMinUsefulBytes()) {
             nextFailureMillis = context.getMillis() + SpoolCapacity.MAX_DELETION_MILLIS;
         }
-    }
-
-    private long getMinUsefulBytes() {
-        return Math.max(1, (long) (MIN_USEFUL_FRACTION * capacity.getCapacityBytes()));
     }
 }

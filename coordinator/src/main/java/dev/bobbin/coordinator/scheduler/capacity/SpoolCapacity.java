@@ -18,6 +18,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** Accounts for the spool space that queries hold and have reserved. All sizes count both replicas. */
@@ -27,6 +28,9 @@ public final class SpoolCapacity {
 
     /** The fraction of the capacity that repair leaves free for errors of the projected sizes. */
     private static final double REPAIR_MARGIN_FRACTION = 0.03;
+
+    /** Freeing less than this fraction of the spool's capacity is not expected to end a shortage. */
+    private static final double MIN_USEFUL_FRACTION = 0.01;
 
     private final LiveQueries queries;
     private final Checkpoints checkpoints;
@@ -51,6 +55,10 @@ public final class SpoolCapacity {
     /** Returns the part of {@link #getTotalBytes} that objects of two replicas can fill. */
     long getCapacityBytes() {
         return sumPairedBytes(RemoteSpoolNode::getCapacityBytes);
+    }
+
+    long getMinUsefulBytes() {
+        return Math.max(1, (long) (MIN_USEFUL_FRACTION * getCapacityBytes()));
     }
 
     boolean includesDataCaches() {
@@ -80,7 +88,11 @@ public final class SpoolCapacity {
 
     /** Returns the space that running queries have reserved and not yet written. */
     public long getOutstandingBytes() {
-        return sumGrowthBytes(this::estimatePeakBytes);
+        return getOutstandingBytes(_ -> true);
+    }
+
+    long getOutstandingBytes(Predicate<QueryRun> filter) {
+        return sumGrowthBytes(run -> filter.test(run) ? estimatePeakBytes(run) : 0);
     }
 
     /** Returns the space that new replicas of saved objects may take without displacing the output of running queries. */
@@ -167,14 +179,16 @@ public final class SpoolCapacity {
 
     /** Returns the size of the needed output and of the unfinished objects whose writes were refused. */
     static long getHeldBytes(QueryRun run) {
-        return getNeededBytes(run) + ClusterState.REPLICA_COUNT * run.getUnsavedBytes();
+        return getNeededBytes(run) + getUnsavedBytes(run);
+    }
+
+    static long getUnsavedBytes(QueryRun run) {
+        return ClusterState.REPLICA_COUNT * run.getUnsavedBytes();
     }
 
     /** Half of the spool admits any estimate, so no reservation covers unfinished objects beyond that. */
     long getOverrunBytes(QueryRun run) {
-        return Math.max(
-                getHeldBytes(run) - getReservationBytes(run),
-                ClusterState.REPLICA_COUNT * run.getUnsavedBytes() - getCapacityBytes() / 2);
+        return Math.max(getHeldBytes(run) - getReservationBytes(run), getUnsavedBytes(run) - getCapacityBytes() / 2);
     }
 
     /** Returns the projected size of the needed stages, plus the part of the reservation that is meant for later steps. */
