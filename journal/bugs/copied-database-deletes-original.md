@@ -58,8 +58,17 @@
   gives it those, with the same token, as in a clone, and stays an expected failure.
 - **The proof, checked again:** It needs an original that writes nothing between the copy and the deletion. A heartbeat or a lease of the original would only shorten that window,
   since a stopped or paused original writes none, and `purge_garbage` deletes at once. Nor can the copy wait for its absence: the cluster without a copy would wait for itself. A value that
-  differs in the copy would help, but the token, the address and the database's ID are all the inputs that it has, and a clone of memory has them all. With a running original, only a REST
-  catalog stays unprotected for the whole retention; no attempt was made there, since a table that the original still lists equals one that another engine has registered again.
+  differs in the copy would help, but the token, the address and the database's ID are all the inputs that it has, and a clone of memory has them all.
 - **Cost of receipts:** Two listings, one empty file and one deletion in each clean-up, outside the statement's time, and in a REST catalog one more
   load. A restore in place needs a new claim. Not timed.
 - **Test of receipts:** `DivergedCatalogTest`.
+- **A REST copy whose original runs:** It stayed unprotected for the whole retention, since a drop or an expiry adds no snapshot and so has no receipt. The original's collector now compares
+  each new record with its catalog, and writes a hold if the table still has its name or an expired snapshot (`GarbageHolds`). A drop's record follows the rename to a temporary name, and an
+  expiry's its commit, so the catalog that made the change never shows that state. Only a claiming cluster writes holds, so a test copy delays nothing.
+- **Failed attempts at that:** A table that the original lists equals one that another engine has registered again, so the marker that stops all collection would have stopped ordinary garbage. A hold
+  delays one statement's records, and lapses with the file that it names. A search by UUID would find a renamed table, but needs a listing of the catalog each minute, and takes a second name of a table for
+  a copy. Holds for views were built and removed: the reference server deletes a dropped view's metadata file itself.
+- **Cost of holds:** One load of the table for each new record of a REST catalog and after a change of the leader, and one existence check before each deletion. Not timed. If another engine registers a dropped
+  table again and removes it within the retention, its garbage may need a confirmation.
+- **Test of holds:** `CopiedRestCatalogTest`. `aCopyKeepsTheFilesOfAnOriginalWithoutACollector` is expected to fail: a REST server writes nothing unless it is called, so an original that only other engines
+  use leaves the copy's cluster with the inputs of an ordinary `DROP`. So does a purge before the original's next comparison.

@@ -32,7 +32,6 @@
 - **Proof for the rest:** Another engine, an earlier release, a copy of a database and a cluster that may only read write nothing that the owner can read. Take two
   runs that differ only in such a registration. The owner has the same inputs in both, so it deletes in both or in neither, and `purge_garbage` must delete in the one without.
 - **Not covered:** A cluster that runs as another user has no safe way to write. Before a claim exists, the only place that a later owner reads is the table's own directory, which
-  a registration promises to leave unchanged. For files from several claimed directories in one statement, no attempt was made: it needs a listing in every partition's directory.
-- **A running deletion outside the owner's location (open):** An independent tester found that an import then succeeds, and loses its file. The owner's passes and records are in its catalog's
-  location, to which nothing in another claimed directory leads. No attempt was made; the claim would have to name that location.
-  `OtherClusterTest.anImportFailsIfADeletionOutsideTheOwnersLocationHasBegun` is expected to fail.
+  a registration promises to leave unchanged.
+- **Since then:** [import-during-deletion-outside-location](import-during-deletion-outside-location.md) and
+  [import-from-several-claims-is-unlisted](import-from-several-claims-is-unlisted.md) close two gaps of that fix.

@@ -206,16 +206,14 @@ public final class ChangeGarbage {
     /** Follows the proof that {@code change} is never committed. */
     private void discardProtection(String key, CatalogChange change) {
         recorder.discardChange(key);
-        new ForeignLists(recorder)
-                .removeLists(
-                        key,
-                        switch (change) {
-                            case RegisterTable registration -> List.of(registration.metadataLocation());
-                            case UndropTable undrop
-                            when !undrop.table().isDroppedVersion() ->
-                                List.of(undrop.table().metadataLocation());
-                            default -> listUncopiedFiles(change);
-                        });
+        ForeignLists lists = new ForeignLists(recorder);
+        switch (change) {
+            case RegisterTable registration -> lists.removeTable(key, registration.metadataLocation());
+            case UndropTable undrop
+            when !undrop.table().isDroppedVersion() ->
+                lists.removeTable(key, undrop.table().metadataLocation());
+            default -> lists.removeFiles(key, listUncopiedFiles(change));
+        }
         if (!listImportedFiles(change).isEmpty()) {
             collector.releaseImportedFiles(key, listImportedFiles(change));
         }

@@ -33,6 +33,7 @@ final class CatalogReferences {
     private final List<String> damagedRecords = new ArrayList<>();
     private final Map<String, QualifiedName> tablesByImportedFile = new HashMap<>();
     private final Set<String> listRoots = new HashSet<>();
+    private final Set<String> knownLists = new HashSet<>();
     private final Set<String> candidates;
     private final Map<String, List<String>> filesByMetadataLocation = new HashMap<>();
     private final Map<String, String> listDirectoriesByProtectedFile = new HashMap<>();
@@ -93,13 +94,22 @@ final class CatalogReferences {
     /** Reads the lists in the location {@code root}, once. */
     void addProtectedFiles(FileStorage storage, String root) {
         if (!listRoots.contains(root)) {
-            new ProtectedFiles(storage, root).forEachFile((file, listDirectory) -> {
-                String resolved = realLocations.resolveFile(file);
-                if (candidates.contains(resolved)) {
-                    listDirectoriesByProtectedFile.put(resolved, listDirectory);
-                }
-            });
+            ProtectedFiles lists = new ProtectedFiles(storage, root);
+            lists.forEachFile(storage.listAllFiles(lists.getDirectory()).keySet(), knownLists, this::addProtectedFile);
             listRoots.add(root);
+        }
+    }
+
+    /** Reads the lists that have been added in {@code root} during this pass. */
+    void refreshProtectedFiles(FileStorage storage, String root) {
+        ProtectedFiles lists = new ProtectedFiles(storage, root);
+        lists.forEachFile(lists.listFiles(_ -> {}), knownLists, this::addProtectedFile);
+    }
+
+    private void addProtectedFile(String file, String listDirectory) {
+        String resolved = realLocations.resolveFile(file);
+        if (candidates.contains(resolved)) {
+            listDirectoriesByProtectedFile.put(resolved, listDirectory);
         }
     }
 

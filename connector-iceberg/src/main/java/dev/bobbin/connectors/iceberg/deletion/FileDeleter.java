@@ -35,6 +35,7 @@ record FileDeleter(
         String catalog,
         boolean isPurge,
         DeletionPass pass,
+        StorageClaims claims,
         CatalogReferences references,
         DirectoryTables directoryTables,
         Set<String> batchLocations,
@@ -49,6 +50,14 @@ record FileDeleter(
      * @throws DeferredDeletionException if the record must stay
      */
     List<String> deleteUnusedFiles(Entry entry, DeletionPlan plan, Runnable versionCheck) {
+        DeletionLists deletionLists = DeletionLists.findDirectories(pass.store(), claims, entry, plan);
+        List<String> warnings = deleteOrKeepFiles(entry, plan, deletionLists, versionCheck);
+        deletionLists.removeLists();
+        return warnings;
+    }
+
+    private List<String> deleteOrKeepFiles(
+            Entry entry, DeletionPlan plan, DeletionLists deletionLists, Runnable versionCheck) {
         GarbageRecord record = entry.header();
         GarbageStore store = pass.store();
         FileStorage storage = store.getStorage();
@@ -83,7 +92,7 @@ record FileDeleter(
             }
         }
         versionCheck.run();
-        return deleteFiles(entry, plan, others);
+        return deleteFiles(entry, plan, deletionLists, others);
     }
 
     private boolean isInBatch(ListedRelation relation) {
@@ -124,7 +133,8 @@ record FileDeleter(
                         .isPresent();
     }
 
-    private List<String> deleteFiles(Entry entry, DeletionPlan plan, OtherRelations others) {
+    private List<String> deleteFiles(
+            Entry entry, DeletionPlan plan, DeletionLists deletionLists, OtherRelations others) {
         GarbageRecord record = entry.header();
         FileStorage storage = pass.store().getStorage();
         String exclusiveDirectory = others.sharesDirectories() ? null : plan.ownedDirectory();
@@ -147,12 +157,14 @@ record FileDeleter(
         Set<String> used = others.selectUsed(files, user -> resolveMutualRetention(entry, user));
         Set<String> unused = Sets.difference(files, used);
         if (!unused.isEmpty()) {
+            GarbageHolds.checkNotHeld(pass.store(), entry);
             references.checkNoneIsBeingImported(unused);
             directoryTables.checkNoneUses(unused, record.layout().location(), new Confirmations(pass.store(), entry));
             if (record.cause() == Cause.DROP_TABLE && !entry.isMarked()) {
                 checkMayDelete(Collections.min(unused));
             }
             pass.beginDeletion(entry);
+            deletionLists.addFiles(unused, references);
             levels.forEach(level -> storage.deleteFiles(List.copyOf(Sets.intersection(level, unused))));
             storage.deleteFiles(unused.stream()
                     .flatMap(file -> Stream.ofNullable(newTombstones.get(IcebergLocations.getFileName(file))))

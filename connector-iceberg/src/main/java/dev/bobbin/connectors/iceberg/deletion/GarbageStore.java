@@ -49,7 +49,7 @@ import java.util.stream.Stream;
 public final class GarbageStore {
     public static final String DIRECTORY_NAME = ".bobbin-garbage";
 
-    private static final String RECORD_SUFFIX = ".garbage";
+    static final String RECORD_SUFFIX = ".garbage";
     private static final String MARKER_SUFFIX = ".deleting";
     private static final String PENDING_SUFFIX = ".pending";
     private static final String TOMBSTONE_SUFFIX = ".tombstone";

@@ -105,6 +105,7 @@ public final class IcebergCollector implements GarbageCollector {
     private final StorageClaims claims;
     private final RetainedRecords records;
     private final EarlierRegistrations earlierRegistrations;
+    private final GarbageHolds holds;
     private final OtherCatalogs otherCatalogs;
     private final Map<String, Deferral> deferrals = new ConcurrentHashMap<>();
 
@@ -124,6 +125,7 @@ public final class IcebergCollector implements GarbageCollector {
         claims = recorder.claims();
         records = new RetainedRecords(calls, metastore, recorder);
         earlierRegistrations = new EarlierRegistrations(calls, metastore, store);
+        holds = new GarbageHolds(calls, metastore, recorder);
         this.otherCatalogs = otherCatalogs;
     }
 
@@ -174,7 +176,8 @@ public final class IcebergCollector implements GarbageCollector {
         GarbageStore.Listing listing = records.completeRecords();
         earlierRegistrations.markTables();
         deferrals.keySet().retainAll(listing.files().keySet());
-        List<Entry> due = records.selectDue(listing, store.getClock().readEpochMillis()).stream()
+        long epochMillis = store.getClock().readEpochMillis();
+        List<Entry> due = records.selectDue(listing, epochMillis).stream()
                 .filter(entry -> Optional.ofNullable(deferrals.get(entry.location()))
                         .filter(deferral -> deferral.retryNanos() - System.nanoTime() > 0)
                         .isEmpty())
@@ -184,6 +187,7 @@ public final class IcebergCollector implements GarbageCollector {
         }
         store.removeObsoleteFiles(listing);
         store.updateLinkMarkers(listing);
+        holds.updateHolds(listing, epochMillis);
         if (due.isEmpty() && !listing.entries().isEmpty()) {
             findReceipts().ifPresent(receipts -> calls.run(COMPARISON_ACTION, receipts::compareWithLedger));
         }
@@ -666,6 +670,7 @@ public final class IcebergCollector implements GarbageCollector {
                     calls.catalog(),
                     isPurge,
                     pass,
+                    claims,
                     references,
                     new DirectoryTables(
                             otherCatalogs.catalogs().get(),

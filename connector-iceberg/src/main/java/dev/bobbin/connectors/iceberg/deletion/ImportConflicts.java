@@ -57,10 +57,7 @@ final class ImportConflicts {
         for (GarbageStore.Entry entry : listCandidates(store)) {
             if (entry.isMarked()
                     && store.findRecord(entry.location())
-                            .filter(record -> record.metadataLocation() != null
-                                    || record.files().stream()
-                                            .map(realLocations::resolveFile)
-                                            .anyMatch(files::contains))
+                            .filter(record -> record.metadataLocation() != null || includesAny(record.files()))
                             .isPresent()) {
                 throw new BobbinException(
                         StandardErrorCode.TRANSACTION_CONFLICT,
@@ -68,6 +65,10 @@ final class ImportConflicts {
             }
         }
         return true;
+    }
+
+    boolean includesAny(List<String> locations) {
+        return locations.stream().map(realLocations::resolveFile).anyMatch(files::contains);
     }
 
     private List<GarbageStore.Entry> listCandidates(GarbageStore store) {

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,11 +63,18 @@ public record ProtectedFiles(FileStorage storage, String root) {
     }
 
     void addFiles(String key, Iterable<String> files) {
-        Iterables.partition(files, MAX_FILES_PER_LIST).forEach(part -> writeList(key, part));
+        writeLists(getDirectory() + "/" + key, files);
+    }
+
+    void writeLists(String directory, Iterable<String> files) {
+        Iterables.partition(files, MAX_FILES_PER_LIST).forEach(part -> writeList(directory, part));
     }
 
     void removeLists(String key) {
-        String directory = getDirectory() + "/" + key;
+        deleteLists(getDirectory() + "/" + key);
+    }
+
+    void deleteLists(String directory) {
         storage.deleteFiles(List.copyOf(storage.listAllFiles(directory).keySet()));
         storage.deleteEmptyDirectories(directory);
     }
@@ -92,7 +100,7 @@ public record ProtectedFiles(FileStorage storage, String root) {
                 keys.add(IcebergLocations.getFileName(directory));
             }
         });
-        keys.forEach(key -> writeList(key, List.of(copy)));
+        keys.forEach(key -> addFiles(key, List.of(copy)));
     }
 
     /** Returns the normalized directories of the metadata files that release 0.4.0 has listed. */
@@ -136,19 +144,25 @@ public record ProtectedFiles(FileStorage storage, String root) {
 
     /** Passes each protected file and the directory of its list. It throws if a list is unreadable. */
     void forEachFile(BiConsumer<String, String> consumer) {
-        for (String location : storage.listAllFiles(getDirectory()).keySet()) {
-            if (location.endsWith(SUFFIX)) {
+        forEachFile(storage.listAllFiles(getDirectory()).keySet(), new HashSet<>(), consumer);
+    }
+
+    /** @param knownLists are skipped, and receive each of {@code lists} that has been read */
+    void forEachFile(Iterable<String> lists, Set<String> knownLists, BiConsumer<String, String> consumer) {
+        for (String location : lists) {
+            if (location.endsWith(SUFFIX) && !knownLists.contains(location)) {
                 String directory = IcebergLocations.getParent(location);
                 readList(location).forEach(file -> consumer.accept(file, directory));
+                knownLists.add(location);
             }
         }
     }
 
     /** A repetition replaces its file only if a kill has left it incomplete. */
-    private void writeList(String key, List<String> files) {
+    private void writeList(String directory, List<String> files) {
         byte[] bytes = MAPPER.writeValueAsString(files).getBytes(UTF_8);
-        String location = "%s/%s/%s%s"
-                .formatted(getDirectory(), key, Hashing.farmHashFingerprint64().hashBytes(bytes), NEW_LIST_SUFFIX);
+        String location =
+                "%s/%s%s".formatted(directory, Hashing.farmHashFingerprint64().hashBytes(bytes), NEW_LIST_SUFFIX);
         if (new StorageFileIo(storage).newInputFile(location).exists()) {
             if (Arrays.equals(readBytes(location), bytes)) {
                 return;
@@ -161,7 +175,7 @@ public record ProtectedFiles(FileStorage storage, String root) {
         }
     }
 
-    private List<String> readList(String location) {
+    List<String> readList(String location) {
         try {
             return List.of(MAPPER.readValue(readBytes(location), String[].class));
         } catch (JacksonException e) {

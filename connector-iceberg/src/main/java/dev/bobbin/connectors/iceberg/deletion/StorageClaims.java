@@ -1,22 +1,28 @@
 package dev.bobbin.connectors.iceberg.deletion;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.spi.io.ParallelLoader;
 import dev.bobbin.spi.write.ClusterIdentity;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -68,12 +74,30 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
                 .forEach(file -> storage.deleteFiles(List.of(getLocation(directory, file))));
     }
 
-    /** Returns the directory whose claims decide for {@code directory}, if this cluster is not among its owners. */
-    Optional<String> findForeignDirectory(String directory) {
-        return findNearestClaims(directory, _ -> {})
-                .filter(claims ->
-                        cluster.findName().filter(claims.files()::contains).isEmpty())
-                .map(Claims::directory);
+    /** Returns the directories whose claims decide for {@code directories}. */
+    Set<String> findClaimedDirectories(Collection<String> directories) {
+        return findClaimedDirectories(directories, _ -> true);
+    }
+
+    /** Like {@link #findClaimedDirectories}, without those that have this cluster among their owners. */
+    Set<String> findForeignDirectories(Collection<String> directories) {
+        return findClaimedDirectories(
+                directories,
+                claims -> cluster.findName().filter(claims.files()::contains).isEmpty());
+    }
+
+    /** It lists the claims of each common ancestor once. */
+    private Set<String> findClaimedDirectories(Collection<String> directories, Predicate<Claims> filter) {
+        Map<String, Supplier<Set<String>>> listingsByPath = new ConcurrentHashMap<>();
+        Function<String, Set<String>> lister = path -> listingsByPath
+                .computeIfAbsent(path, _ -> Suppliers.memoize(() -> listClaimFiles(path, _ -> {})))
+                .get();
+        return ParallelLoader.loadAll(List.copyOf(directories), directory -> findNearestClaims(directory, lister))
+                .stream()
+                .flatMap(Optional::stream)
+                .filter(filter)
+                .map(Claims::directory)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Returns the present and the earlier owners of {@code directory}. */
@@ -128,19 +152,20 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
     }
 
     private Set<String> listNearestClaims(String directory, Consumer<String> onDenial) {
-        return findNearestClaims(directory, onDenial).map(Claims::files).orElse(Set.of());
+        return findNearestClaims(directory, path -> listClaimFiles(path, onDenial))
+                .map(Claims::files)
+                .orElse(Set.of());
     }
 
     /** A directory behind a symbolic link belongs to the link's owner, unless its real path has claims. */
-    private Optional<Claims> findNearestClaims(String directory, Consumer<String> onDenial) {
+    private Optional<Claims> findNearestClaims(String directory, Function<String, Set<String>> lister) {
         Stream<String> paths = LocalStorage.findPath(directory).isPresent()
                 ? Stream.of(new RealLocations().resolveDirectory(directory), IcebergLocations.normalize(directory))
                         .distinct()
                 : Stream.of(directory);
         for (String start : paths.toList()) {
             for (String path : IcebergLocations.listAncestors(start)) {
-                Set<String> files = Listings.listIfPermitted(storage, path + "/" + DIRECTORY_NAME, onDenial)
-                        .keySet();
+                Set<String> files = lister.apply(path);
                 if (!files.isEmpty()) {
                     return Optional.of(new Claims(
                             path,
@@ -149,6 +174,11 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
             }
         }
         return Optional.empty();
+    }
+
+    private Set<String> listClaimFiles(String directory, Consumer<String> onDenial) {
+        return Listings.listIfPermitted(storage, directory + "/" + DIRECTORY_NAME, onDenial)
+                .keySet();
     }
 
     private static String getLocation(String directory, String name) {
