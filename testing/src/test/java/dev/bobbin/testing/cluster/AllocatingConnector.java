@@ -46,6 +46,9 @@ public final class AllocatingConnector implements Connector {
     static final String TYPE = "allocating";
     static final String MARKER_FILE_PROPERTY = "allocating.marker-file";
 
+    /** The line that a coordinator prints before it runs a defect. Its argument is the size of the arrays. */
+    static final String DEFECT_MESSAGE_FORMAT = "The defect allocates arrays of %d bytes";
+
     private static final int COMMIT_ARRAY_BYTES = 1000;
     private static final int WORKER_ARRAY_BYTES = 8 << 20;
     private static final List<byte[]> LEAKED_ARRAYS = new ArrayList<>();
@@ -171,6 +174,7 @@ public final class AllocatingConnector implements Connector {
     }
 
     private static void runDefect(String schema, int arrayBytes) throws InterruptedException {
+        System.err.println(DEFECT_MESSAGE_FORMAT.formatted(arrayBytes));
         Runnable allocation = () -> fillHeap(new ArrayList<>(), arrayBytes);
         switch (schema) {
             case "other_thread" ->

@@ -172,9 +172,12 @@ class CoordinatorHeapIT {
                         && cluster.getNodes(Role.COORDINATOR).stream().allMatch(CoordinatorHeapIT::isVoting));
     }
 
+    /** A deposed leader can still fill its heap with small arrays after the query has failed. It votes again only after its restart. */
     private static boolean isVoting(LocalNode node) {
         String log = ProcessCluster.readLog(node);
-        return log.lastIndexOf("takes part in Raft") > log.lastIndexOf(OutOfMemoryError.class.getName());
+        int restartIndex = log.lastIndexOf("Restarting due to");
+        return restartIndex >= log.lastIndexOf(AllocatingConnector.DEFECT_MESSAGE_FORMAT.formatted(1000))
+                && restartIndex < log.lastIndexOf("takes part in Raft");
     }
 
     private void assertFailsAlone(String sql, ErrorCode expectedCode) throws SQLException {
