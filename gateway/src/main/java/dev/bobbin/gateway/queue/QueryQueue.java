@@ -494,6 +494,15 @@ public final class QueryQueue implements AutoCloseable {
         }
     }
 
+    /** Returns empty if this gateway has resolved the query since the listing. A restore can remove a known outcome, so the store decides. */
+    private Optional<Entry> trackListedQuery(QueryId queryId) {
+        return Optional.ofNullable(entries.get(queryId))
+                .or(() -> loadHandle(queryId)
+                        .filter(_ -> knownOutcomeIds.getIfPresent(queryId) == null
+                                || store.findOutcome(queryId).isEmpty())
+                        .map(this::trackQuery));
+    }
+
     private Entry trackQuery(QueuedQueryHandle query) {
         return entries.computeIfAbsent(query.queryId(), queryId -> {
             if (knownOutcomeIds.getIfPresent(queryId) != null || query.getAge().compareTo(MAX_NEW_QUERY_AGE) > 0) {
@@ -559,7 +568,7 @@ public final class QueryQueue implements AutoCloseable {
         boolean blocked = false;
         for (QueryId queryId : waiting) {
             try {
-                Optional<Entry> entry = find(queryId).map(this::trackQuery).map(this::refreshRoute);
+                Optional<Entry> entry = trackListedQuery(queryId).map(this::refreshRoute);
                 blocked |= !leadersDiscovered
                         && entry.map(Entry::query).filter(this::mayBeRestored).isPresent();
                 if (entry.isPresent() && !blocked) {

@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -169,6 +170,30 @@ class GatewayRoutingTest {
                 client.getJson("/api/v1/usage").required("queries").toString().contains(getId(marker)));
         assertThat(client.getJson("/api/v1/usage").at("/totals/queryCount").asInt())
                 .isEqualTo(2);
+    }
+
+    /** One dispatch pass lists all three statements, and registers the first and the last. */
+    @Test
+    void statementThatIsCanceledDuringADispatchPassDoesNotReturnToTheQueue() {
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        client.sendForJson("PUT", "/api/v1/clusters/c2/drain", "");
+        client.withUser("bob").post("wait");
+        JsonNode canceled = client.post("wait");
+        JsonNode last = client.withUser("carol").post("wait");
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        CompletableFuture<JsonNode> waiting = new CompletableFuture<>();
+        // The pass that sees the end of the drain can have listed the queue before the last statement arrived.
+        Await.until(() -> client.poll(last).at("/stats/waitReason").asString("").contains("draining"));
+        cluster.registrationListener = () -> {
+            client.getStatus("DELETE", RawClient.getNextPath(canceled));
+            cluster.registrationListener =
+                    () -> waiting.complete(client.getJson("/api/v1/queries?cluster=gateway&state=QUEUED"));
+        };
+
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        Await.until(waiting::isDone);
+        assertThat(waiting.join().findValuesAsString("queryId")).containsExactly(getId(last));
     }
 
     @Test
