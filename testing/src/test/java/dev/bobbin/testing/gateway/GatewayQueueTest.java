@@ -279,7 +279,7 @@ class GatewayQueueTest {
     void endsQueuedQueryByCancelKillOrApi() {
         start(Map.of());
         limitUsersToOneQuery();
-        client.post("wait");
+        client.poll(client.post("wait"));
         List<JsonNode> queued = List.of(client.post("pages 1"), client.post("pages 1"), client.post("pages 1"));
         assertThat(client.getStatus("DELETE", getNextPath(queued.get(0)) + "0")).isEqualTo(404);
 
@@ -317,7 +317,7 @@ class GatewayQueueTest {
     void boundsQueueLength() {
         start(Map.of("gateway.queue.capacity", "1"));
         limitUsersToOneQuery();
-        client.post("wait");
+        client.poll(client.post("wait"));
         client.post("pages 1");
 
         assertThat(getErrorName(client.post("pages 1"))).isEqualTo("QUERY_QUEUE_FULL");
@@ -327,7 +327,7 @@ class GatewayQueueTest {
     void boundsWaitTime() {
         start(Map.of("gateway.queue.timeout", "1s"));
         limitUsersToOneQuery();
-        client.post("wait");
+        client.poll(client.post("wait"));
 
         assertThat(getErrorName(client.finish(client.post("pages 1")))).isEqualTo("GATEWAY_QUEUE_TIMEOUT");
     }
@@ -336,7 +336,7 @@ class GatewayQueueTest {
     void leavesQueryToTheGatewayThatClaimedIt() {
         start(Map.of());
         limitUsersToOneQuery();
-        client.post("wait");
+        client.poll(client.post("wait"));
         QueryId queryId = new QueryId(getId(client.post("pages 1")));
         try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
             QueueStore first = new QueueStore(database);
@@ -392,7 +392,7 @@ class GatewayQueueTest {
     void cancelsAWaitingQueryThroughItsAttachment() {
         start(Map.of());
         limitUsersToOneQuery();
-        client.post("wait");
+        client.poll(client.post("wait"));
         JsonNode queued = client.post("pages 1");
         JsonNode attachment = client.post("CALL system.runtime.attach_query('" + getId(queued) + "')");
 
