@@ -712,6 +712,13 @@ class RuleMeaningTest {
         }
     }
 
+    @Test
+    @ExpectedFailure("negative-substr-start-lifts-mask")
+    void maskWhoseStartCanPrecedeTheValueIsRefused() {
+        String rule = createMaskRule("substr(region, IF(EXISTS (TABLE blocked), -100, -2))");
+        assertThatThrownBy(() -> planStatement(rule, "TABLE invoices", ANN)).hasMessageContaining("Access Denied");
+    }
+
     @ParameterizedTest
     @ExpectedFailure("arithmetic-on-filtered-table-lifts-mask")
     @ValueSource(
