@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.backup;
 
+import dev.bobbin.connectors.iceberg.scan.DeletionVectors;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
@@ -7,7 +8,6 @@ import dev.bobbin.filesystem.InputFile;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.formats.parquet.ParquetChecksums;
 import dev.bobbin.spi.ConnectorErrorCode;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -15,7 +15,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the copies of data and delete files with the sizes in their manifests and with their own checksums, each once. It is thread-safe. */
@@ -46,12 +45,9 @@ final class CopyVerifier {
             } else if (original instanceof DeleteFile vector && vector.format() == FileFormat.PUFFIN) {
                 byte[] bytes = new byte[Math.toIntExact(vector.contentSizeInBytes())];
                 file.read(vector.contentOffset(), bytes, 0, bytes.length);
-                var _ = PositionDeleteIndex.deserialize(bytes, vector);
+                var _ = DeletionVectors.parseVector(bytes, vector);
             }
             return Optional.empty();
-        } catch (IllegalArgumentException | UncheckedIOException e) {
-            return Optional.of(
-                    "The deletion vector in %s is corrupt: %s".formatted(original.location(), e.getMessage()));
         } catch (BobbinException e) {
             if (e.getFailure().hasCode(ConnectorErrorCode.STORAGE_ERROR)) {
                 throw e;

@@ -72,7 +72,8 @@ record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory, 
         TableFiles.readContentFiles(table, io, (_, read) -> findProblem(read).ifPresent(_ -> {}), file -> {
             Path copy = getCopyPath(file.location());
             if (result.copies().contains(copy)) {
-                verifier.findProblem(file, copy).ifPresent(problems::add);
+                findProblem(() -> verifier.findProblem(file, copy).ifPresent(problems::add))
+                        .ifPresent(problem -> problems.add("Cannot verify %s: %s".formatted(file.location(), problem)));
             }
         });
         result.problems().addAll(problems);

@@ -25,7 +25,6 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.ScanRequest;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -165,26 +164,18 @@ final class DeleteLoader {
         try (InputFile file = storage.openFile(vector.file())) {
             file.read(vector.offset(), bytes, 0, bytes.length);
         }
-        try {
-            return PositionDeleteIndex.deserialize(
-                    bytes,
-                    FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
-                            .ofPositionDeletes()
-                            .withFormat(FileFormat.PUFFIN)
-                            .withPath(vector.file().location())
-                            .withFileSizeInBytes(vector.file().sizeBytes())
-                            .withRecordCount(vector.rowCount())
-                            .withReferencedDataFile(dataFile.location())
-                            .withContentOffset(vector.offset())
-                            .withContentSizeInBytes(vector.sizeBytes())
-                            .build());
-        } catch (IllegalArgumentException | UncheckedIOException e) {
-            throw new BobbinException(
-                    ConnectorErrorCode.FILE_CORRUPT,
-                    "The deletion vector in %s is corrupt: %s"
-                            .formatted(vector.file().location(), e.getMessage()),
-                    e);
-        }
+        return DeletionVectors.parseVector(
+                bytes,
+                FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
+                        .ofPositionDeletes()
+                        .withFormat(FileFormat.PUFFIN)
+                        .withPath(vector.file().location())
+                        .withFileSizeInBytes(vector.file().sizeBytes())
+                        .withRecordCount(vector.rowCount())
+                        .withReferencedDataFile(dataFile.location())
+                        .withContentOffset(vector.offset())
+                        .withContentSizeInBytes(vector.sizeBytes())
+                        .build());
     }
 
     private Set<List<Value>> loadKeys(FooterCache.CurrentFile file, long importId, List<Types.NestedField> fields) {

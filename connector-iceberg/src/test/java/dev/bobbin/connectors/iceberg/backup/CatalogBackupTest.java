@@ -167,6 +167,29 @@ class CatalogBackupTest {
         assertThat(target.resolve(warehouse.relativize(file))).hasBinaryContent(bytes);
     }
 
+    /** Offset 13 is in the number of bitmaps, 22 in the key of the first one, and 34 in a container's cardinality. */
+    @ParameterizedTest
+    @ValueSource(ints = {13, 22, 34})
+    void theChecksumOfADeletionVectorPrecedesItsParsing(int offset) throws Exception {
+        lake.execute(lake.prepareCreate(
+                "u",
+                Lakehouse.defineTable(DEFINITION.columns(), null, List.of(), List.of(), 3, null),
+                SaveMode.FAIL,
+                createRows(1, 2, 3)));
+        lake.execute(lake.prepareRowDelete("u", Expression.TRUE, List.of(List.of(2))));
+        Path file = Lakehouse.listFiles(warehouse, ".puffin").stream()
+                .filter(path -> path.toString().contains("/s/u-"))
+                .findFirst()
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[offset] ^= 1;
+        Files.write(file, bytes);
+        String expected = "The deletion vector in %s is corrupt: its checksum does not match".formatted(file);
+
+        assertThat(copyWhile().problems()).containsExactly("s.u: " + expected);
+        assertThatThrownBy(() -> lake.readRows("u")).hasMessage(expected);
+    }
+
     @Test
     void aTableOutsideTheLocationWorksOnlyInARestoreAtTheOriginalPath(@TempDir Path otherLocation) throws Exception {
         assumeTrue(type.equals("iceberg-jdbc"), "A directory catalog has no table outside its location");
