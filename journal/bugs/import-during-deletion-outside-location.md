@@ -9,5 +9,6 @@
 - **Failed attempts:** None was built. A pointer to the owner's location fails if the importer may not access it, or has another directory at that path. A notice of whole directories that a kill leaves
   behind would refuse the imports of live files.
 - **Cost:** Each record needs one more search for its claims. Outside the location it also needs one write for each 10,000 files, two listings and a deletion. Not timed.
-- **Not covered:** An owner that cannot write the list deletes without it, since a full volume would otherwise stay full.
+- **Not covered:** An owner that cannot write the list deletes without it, since a full volume would otherwise stay full. The importer then has no evidence of the deletion in
+  that directory. `anImportFailsIfAnOwnerThatCannotWriteItsListHasBegunTheDeletion` is expected to fail.
 - **Test:** `OtherClusterTest.anImportFailsIfADeletionOutsideTheOwnersLocationHasBegun`, and the five tests after it.

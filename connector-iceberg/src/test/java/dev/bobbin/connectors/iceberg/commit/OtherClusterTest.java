@@ -16,6 +16,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -189,6 +190,18 @@ class OtherClusterTest extends CatalogFixture {
                 .collectGarbage();
 
         assertThat(dataFile).doesNotExist();
+    }
+
+    @Test
+    @ExpectedFailure("import-during-deletion-outside-location")
+    void anImportFailsIfAnOwnerThatCannotWriteItsListHasBegunTheDeletion() throws IOException {
+        insertIntoClaimedDataDirectory();
+        Files.createFile(
+                Files.createDirectory(root.resolve("data/.bobbin-garbage")).resolve(".deleting"));
+
+        List<CommitResult> results = commitDuringDeletion(prepareAdoption("add_files"), dataFile.toString());
+
+        assertThat(results).singleElement().asString().contains("whose deletion has begun");
     }
 
     @Test
