@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.change;
 
+import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
@@ -9,13 +10,14 @@ import dev.bobbin.connectors.iceberg.schema.NameChanges;
 import dev.bobbin.filesystem.FileStorage;
 import java.util.List;
 import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
 
 /**
  * Removes the snapshots from before {@code cutoffEpochMillis}, and records the files that only they refer to as garbage.
  *
- * @param metadataLocation the table's metadata file when the change began, which has all those snapshots
+ * @param metadataLocation the table's metadata file when the change began. Only its snapshots expire, since the garbage is found through it.
  */
 public record ExpireSnapshots(TableIdentity table, String metadataLocation, long cutoffEpochMillis, int retainedCount)
         implements TableChange {
@@ -30,11 +32,31 @@ public record ExpireSnapshots(TableIdentity table, String metadataLocation, long
                 .retainLast(retainedCount)
                 .cleanupLevel(CleanupLevel.NONE)
                 .commit();
-        TableMetadata expired = staged.applyChanges();
+        TableMetadata expired = keepLaterSnapshots(base, staged.applyChanges(), attempt.newFiles());
         return expired.changes().isEmpty()
                 ? CommitDecision.NO_EFFECT
                 : CommitDecision.ofMetadata(
                         table.name(), base, NameChanges.recordReversals(base, expired, attempt.newFiles()));
+    }
+
+    /** A snapshot gets its time before its commit, so one from before the cutoff can be added after this change began. */
+    private TableMetadata keepLaterSnapshots(TableMetadata base, TableMetadata expired, FileIO io) {
+        if (expired.changes().isEmpty() || metadataLocation.equals(base.metadataFileLocation())) {
+            return expired;
+        }
+        TableMetadata start = MetadataFiles.findMetadata(io, metadataLocation).orElse(null);
+        List<Long> expiredIds = base.snapshots().stream()
+                .map(Snapshot::snapshotId)
+                .filter(id -> expired.snapshot(id) == null)
+                .toList();
+        if (start == null || expiredIds.stream().allMatch(id -> start.snapshot(id) != null)) {
+            return expired;
+        }
+        TableMetadata.Builder builder = TableMetadata.buildFrom(base);
+        Sets.difference(base.refs().keySet(), expired.refs().keySet()).forEach(builder::removeRef);
+        List<Long> startIds =
+                expiredIds.stream().filter(id -> start.snapshot(id) != null).toList();
+        return (startIds.isEmpty() ? builder : builder.removeSnapshots(startIds)).build();
     }
 
     /** Follows the commit, and returns the statement's warnings. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.adoption.ExternalFile;
@@ -13,27 +14,33 @@ import dev.bobbin.connectors.iceberg.change.CreateTable;
 import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
 import dev.bobbin.connectors.iceberg.change.MoveRelation;
 import dev.bobbin.connectors.iceberg.change.PurgeGarbage;
+import dev.bobbin.connectors.iceberg.change.RecentCommits;
 import dev.bobbin.connectors.iceberg.change.RegisterTable;
 import dev.bobbin.connectors.iceberg.change.RemoveOrphanFiles;
 import dev.bobbin.connectors.iceberg.change.SnapshotChange;
+import dev.bobbin.connectors.iceberg.change.TableIdentity;
 import dev.bobbin.connectors.iceberg.change.UndropTable;
 import dev.bobbin.connectors.iceberg.deletion.CommitReceipts;
 import dev.bobbin.connectors.iceberg.deletion.DroppedTables;
+import dev.bobbin.connectors.iceberg.deletion.ExpiryIntents;
 import dev.bobbin.connectors.iceberg.deletion.ForeignLists;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
+import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.core.error.BobbinException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,6 +128,11 @@ public final class ChangeGarbage {
                     () -> CommitReceipts.findReceipts(recorder.store(), metastore.get())
                             .ifPresent(receipts ->
                                     receipts.compareWithTable(move.base().name())));
+        }
+        if (change instanceof ExpireSnapshots expiry && update instanceof Update.PutTable) {
+            getExpiryIntents()
+                    .addIntent(new ExpiryIntents.Intent(
+                            key, expiry.table().name(), expiry.table().uuid(), expiry.metadataLocation()));
         }
         Map<String, Pointer> dropsByKey = new LinkedHashMap<>();
         if (update instanceof Update.Move move && move.newName() == null) {
@@ -227,6 +239,8 @@ public final class ChangeGarbage {
         Metastore connected = metastore.get();
         if (!connected.hasLedger() && hasProtection(change)) {
             discardProtection(key, change);
+        } else if (!connected.hasLedger() && change instanceof ExpireSnapshots) {
+            getExpiryIntents().removeIntent(key);
         }
     }
 
@@ -280,6 +294,8 @@ public final class ChangeGarbage {
         } else if (outcome.rejection() != null) {
             if (hasProtection(change)) {
                 discardProtection(key, change);
+            } else {
+                getExpiryIntents().removeIntent(key);
             }
         } else if ((change instanceof MoveRelation move && move.leavesGarbage()) || change instanceof ExpireSnapshots) {
             if (change instanceof ExpireSnapshots expiry && !connected.hasLedger()) {
@@ -333,8 +349,60 @@ public final class ChangeGarbage {
                 () -> change instanceof MoveRelation move
                         ? recordDrop(key, move, outcome)
                         : ((ExpireSnapshots) change).recordGarbage(key, metastore.get(), recorder));
+        if (change instanceof ExpireSnapshots) {
+            getExpiryIntents().removeIntent(key);
+        }
         recordedKeys.put(key, true);
         return warnings;
+    }
+
+    /** Precedes a purge of {@code name}. It records the garbage of the table's committed expiries whose cluster has not done so. */
+    public void completeExpiries(QualifiedName name) {
+        Supplier<Optional<String>> uuid =
+                Suppliers.memoize(() -> metastore.get().findTable(name).map(TableMetadata::uuid));
+        getExpiryIntents()
+                .completeIntents(intent -> (intent.name().equals(name)
+                                || uuid.get()
+                                        .filter(found -> found.equals(intent.uuid()))
+                                        .isPresent())
+                        && tryCompleteExpiry(intent));
+    }
+
+    /** A damaged manifest must not stop the purge of the table's other garbage. */
+    private boolean tryCompleteExpiry(ExpiryIntents.Intent intent) {
+        try {
+            return calls.callOnce("record garbage", () -> completeExpiry(intent));
+        } catch (BobbinException e) {
+            if (!CatalogCalls.isPermanent(e)) {
+                throw e;
+            }
+            LOG.warn("The files of an expiry of {} stay until remove_orphan_files: {}", intent.name(), e.getMessage());
+            return false;
+        }
+    }
+
+    /** Returns whether the expiry has an outcome. Without one, it may be running, or belong to a copy of the catalog. */
+    private boolean completeExpiry(ExpiryIntents.Intent intent) {
+        Metastore connected = metastore.get();
+        // Only the table and the start version matter after the commit.
+        ExpireSnapshots expiry = new ExpireSnapshots(
+                new TableIdentity(intent.name(), intent.uuid(), null, 0, 0, null), intent.metadataLocation(), 0, 1);
+        Optional<ChangeOutcome> outcome = connected.hasLedger()
+                ? connected.findOutcome(intent.key())
+                : expiry.table().searchCatalog(connected).stream()
+                        .flatMap(table -> new RecentCommits(table.metadata()).findOutcome(intent.key()).stream())
+                        .findFirst();
+        if (outcome.isPresent() && outcome.get().rejection() == null) {
+            if (!connected.hasLedger()) {
+                expiry.restoreReferences(connected, recorder.storage(), intent.key());
+            }
+            var _ = expiry.recordGarbage(intent.key(), connected, recorder);
+        }
+        return outcome.isPresent();
+    }
+
+    private ExpiryIntents getExpiryIntents() {
+        return new ExpiryIntents(recorder.store());
     }
 
     /** A ledger has no location if the table had left its schema before the drop. */
