@@ -69,7 +69,7 @@ final class HeapExhaustionMonitor implements OutOfMemoryHandler.Heap {
         var _ = state.get();
         Thread.ofPlatform().name("heap-monitor").daemon().start(() -> {
             try {
-                awaitExhaustion();
+                awaitExhaustion(state);
                 awaitIdleCollector();
             } finally {
                 restarter.restartProcess(state);
@@ -121,8 +121,10 @@ final class HeapExhaustionMonitor implements OutOfMemoryHandler.Heap {
         return newCrossingCount > crossingCount && fullCollector.getCollectionCount() > previousCollectionCount;
     }
 
-    private void awaitExhaustion() {
+    private void awaitExhaustion(Supplier<String> state) {
         while (!exhausted) {
+            // A thread that still allocates at the restart can take the reserve before the last state is created.
+            restarter.writeState(state);
             // A crossing is counted shortly after its collection, so that may belong to the previous interval.
             long collectionCount = fullCollector.getCollectionCount();
             LockSupport.parkNanos(CHECK_INTERVAL_NANOS);

@@ -11,7 +11,9 @@ import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,6 +62,42 @@ class ProcessRestartTest {
         }
     }
 
+    /** Restarts once its state has been read after a change. The state then cannot be created, as if another thread took the reserve. */
+    public static final class LostReserveProgram {
+        private LostReserveProgram() {}
+
+        public static void main(String[] arguments) throws InterruptedException {
+            if (!ProcessRestarter.getInheritedState().isEmpty()) {
+                System.out.print(ProcessRestarter.getInheritedState());
+                return;
+            }
+            HeapExhaustionMonitor monitor = HeapExhaustionMonitor.create().orElseThrow();
+            AtomicReference<String> state = new AtomicReference<>("initial");
+            CountDownLatch changeRead = new CountDownLatch(1);
+            monitor.start(() -> {
+                if (changeRead.getCount() == 0) {
+                    throw new OutOfMemoryError();
+                }
+                String text = state.get();
+                if (text.equals("changed")) {
+                    changeRead.countDown();
+                }
+                return text;
+            });
+            state.set("changed");
+            if (changeRead.await(1, TimeUnit.MINUTES)) {
+                monitor.awaitRestart();
+            }
+        }
+    }
+
+    @Test
+    void nextJvmHasARecentStateIfTheLastCannotBeCreated() throws IOException {
+        Process process = startProgram("-XX:+UseG1GC", LostReserveProgram.class, "");
+
+        assertThat(readOutputAfterRestart(process)).isEqualTo("changed");
+    }
+
     @Test
     void nextJvmHasTheStateAndTheProcessId() throws IOException {
         Process process = startWithFullHeap(true);
@@ -87,20 +125,24 @@ class ProcessRestartTest {
         assertThat(readOutputAfterRestart(process)).isEmpty();
     }
 
-    private static Process startWithFullHeap(boolean detectsSigterm) throws IOException {
-        Process process = new ProcessBuilder(
+    private static Process startProgram(String collectorOption, Class<?> program, String argument) throws IOException {
+        return new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx24m",
-                        "-XX:+UseSerialGC",
+                        collectorOption,
                         "-Xlog:disable",
                         "-XX:+DisplayVMOutputToStderr",
                         "--enable-native-access=ALL-UNNAMED",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        FullHeapProgram.class.getName(),
-                        String.valueOf(detectsSigterm))
+                        program.getName(),
+                        argument)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
+    }
+
+    private static Process startWithFullHeap(boolean detectsSigterm) throws IOException {
+        Process process = startProgram("-XX:+UseSerialGC", FullHeapProgram.class, String.valueOf(detectsSigterm));
         assertThat(process.getInputStream().read()).isZero();
         process.getOutputStream().write(0);
         process.getOutputStream().flush();

@@ -136,7 +136,7 @@ public final class ProcessRestarter {
     /**
      * Never returns. The process exits if it cannot restart.
      *
-     * @param state ASCII text of up to 60 KB. If it cannot be created, the inherited state is passed on.
+     * @param state ASCII text of up to 60 KB. If it cannot be created, the last one of {@link #writeState} or the inherited one is passed on.
      */
     public void restartProcess(Supplier<String> state) {
         reserve = null;
@@ -158,7 +158,8 @@ public final class ProcessRestarter {
         }
     }
 
-    private void writeState(Supplier<String> state) {
+    /** Keeps {@code state} outside the heap. Only the thread that calls {@link #restartProcess} may call this. */
+    public void writeState(Supplier<String> state) {
         try {
             stateVariable.setString(0, STATE_PREFIX + state.get());
         } catch (OutOfMemoryError | RuntimeException | LinkageError _) {
