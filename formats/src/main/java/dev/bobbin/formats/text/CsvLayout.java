@@ -255,8 +255,10 @@ record CsvLayout(
         return (NULL_WORD.matcher(name).matches() && isNameOverValues(0, index))
                 || (!name.isEmpty()
                         && rows.stream()
-                                .filter(cells -> index < cells.size() && !isRepeatedHeader(cells))
-                                .anyMatch(cells -> cells.get(index).equals(name)));
+                                .skip(1)
+                                .anyMatch(cells -> index < cells.size()
+                                        && cells.get(index).equals(name)
+                                        && !isRepeatedHeader(cells)));
     }
 
     /** {@link CsvRowValidator} names that cause. */
@@ -281,10 +283,10 @@ record CsvLayout(
         List<String> values = getValuesBelow(rowIndex, index).toList();
         return index < cells.size()
                 && !cells.get(index).isEmpty()
-                && cells.stream().allMatch(cell -> isText(cell) || rowIndex == 0)
                 && isText(cells.get(index))
                 && !values.isEmpty()
-                && values.stream().noneMatch(CsvLayout::isText);
+                && values.stream().noneMatch(CsvLayout::isText)
+                && (rowIndex == 0 || cells.stream().allMatch(CsvLayout::isText));
     }
 
     private Stream<String> getValues(int index) {

@@ -1,5 +1,7 @@
 package dev.bobbin.planner.logical;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -13,6 +15,7 @@ import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.functions.pattern.PatternFunctions;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
@@ -22,10 +25,13 @@ import dev.bobbin.spi.ColumnPart;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableDescription;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +58,15 @@ public final class TextOrderChecker {
     /** These return an argument without converting it, or put it in or take it from an array. */
     private static final Set<String> PASSING_FUNCTIONS = Set.of(
             Operators.ARRAY,
-            Operators.SUBSCRIPT,
             Operators.TRY,
             "array_agg",
             "array_distinct",
-            "element_at",
+            "array_union",
+            "flatten",
+            "map_concat",
+            "map_union",
             "map_values",
+            "repeat",
             Operators.COALESCE,
             Operators.CASE,
             "trim",
@@ -74,7 +83,35 @@ public final class TextOrderChecker {
             "nth_value");
 
     /** These return a part of their first argument. */
-    private static final Set<String> LOOKUPS = Set.of(Operators.SUBSCRIPT, "element_at");
+    private static final Set<String> LOOKUPS = Set.of(
+            Operators.SUBSCRIPT,
+            "element_at",
+            "array_except",
+            "array_first",
+            "array_intersect",
+            "array_last",
+            "array_remove",
+            "filter",
+            "map_filter",
+            "shuffle",
+            "slice",
+            "transform_keys",
+            "trim_array");
+
+    /** The second argument of these gives the values of a map. */
+    private static final Set<String> MAP_CONSTRUCTORS = Set.of("map", "map_agg", "multimap_agg");
+
+    /** These keep the elements of arrays, but make ordinary text of strings. */
+    private static final Set<String> ARRAY_OR_TEXT_FUNCTIONS = Set.of("concat", "reverse");
+
+    /** These return the results of their last argument, which is a lambda. */
+    private static final Set<String> MAPPING_FUNCTIONS =
+            Set.of("map_zip_with", "reduce", "transform", "transform_values", "zip_with", PatternFunctions.MATCH);
+
+    private static final String ORDER_TEMPLATE = "Cannot order or compare %s";
+
+    /** Identifies a {@link Expression.LambdaParameter}. */
+    private record Parameter(int depth, int index) {}
 
     /**
      * A part of a value that comes from {@code source} in a scan of {@code table}.
@@ -107,7 +144,8 @@ public final class TextOrderChecker {
         TextOrderChecker checker = new TextOrderChecker();
         checker.checkNode(relation.node());
         if (isCopy) {
-            checker.requireOrder(relation.columns(), "Cannot copy %s. To copy it as text, append || '' to it");
+            checker.requireOrder(
+                    relation.columns(), Map.of(), "Cannot copy %s. To copy it as text, append || '' to it");
         }
         return checker.unverifiedParts;
     }
@@ -179,22 +217,86 @@ public final class TextOrderChecker {
     }
 
     private void checkExpression(Expression expression) {
-        if (expression instanceof Expression.Call(String name, List<Expression> arguments, Type _)) {
-            if (COMPARING_FUNCTIONS.contains(name)) {
-                checkOrder(arguments);
-            } else if (SELECTING_FUNCTIONS.contains(name)) {
-                checkOrder(arguments.subList(1, 2));
+        checkExpression(expression, Map.of());
+    }
+
+    private void checkExpression(Expression expression, Map<Parameter, List<Hazard>> scope) {
+        if (!(expression instanceof Expression.Call original)) {
+            return;
+        }
+        Expression.Call call = unwrapPatternAggregate(original);
+        List<Expression> arguments = call.arguments();
+        if (COMPARING_FUNCTIONS.contains(call.name())) {
+            requireOrder(arguments, scope, ORDER_TEMPLATE);
+        } else if (SELECTING_FUNCTIONS.contains(call.name())) {
+            requireOrder(arguments.subList(1, 2), scope, ORDER_TEMPLATE);
+        }
+        for (int index = 0; index < arguments.size(); index++) {
+            if (arguments.get(index) instanceof Expression.Lambda lambda) {
+                checkExpression(lambda.body(), bindParameters(lambda, listParameterHazards(call, index, scope), scope));
+            } else {
+                checkExpression(arguments.get(index), scope);
             }
         }
-        Expressions.getChildren(expression).forEach(this::checkExpression);
+    }
+
+    /** Returns the call that an aggregate of MATCH_RECOGNIZE stands for, and any other {@code call} itself. */
+    private static Expression.Call unwrapPatternAggregate(Expression.Call call) {
+        List<Expression> arguments = call.arguments();
+        return call.name().equals(PatternFunctions.AGGREGATE)
+                        && Expressions.unwrapCall(arguments.get(arguments.size() - 3), Operators.CAST)
+                                instanceof Expression.Literal(Type _, Value.BytesValue name)
+                        && arguments.get(arguments.size() - 2) instanceof Expression.Lambda lambda
+                        && lambda.body() instanceof Expression.Call row
+                        && row.name().equals(Operators.ROW)
+                ? new Expression.Call(new String(name.value(), UTF_8), row.arguments(), call.type())
+                : call;
+    }
+
+    /** Returns the hazards of the first parameters of the lambda that is argument {@code lambdaIndex} of {@code call}. */
+    private List<List<Hazard>> listParameterHazards(
+            Expression.Call call, int lambdaIndex, Map<Parameter, List<Hazard>> scope) {
+        IntFunction<List<Hazard>> argument =
+                index -> findHazards(call.arguments().get(index), scope);
+        return switch (call.name()) {
+            case "transform", "filter", "all_match", "any_match", "none_match", "array_first" ->
+                List.of(argument.apply(0));
+            case "zip_with" -> List.of(argument.apply(0), argument.apply(1));
+            case "map_filter", "transform_keys", "transform_values" -> List.of(List.of(), argument.apply(0));
+            case "map_zip_with" -> List.of(List.of(), argument.apply(0), argument.apply(1));
+            case "reduce" -> {
+                List<Hazard> initial = argument.apply(1);
+                List<Hazard> elements = argument.apply(0);
+                List<Hazard> state = Columns.concat(
+                        initial, findResultHazards(call.arguments().get(2), List.of(initial, elements), scope));
+                yield lambdaIndex == 2 ? List.of(state, elements) : List.of(state);
+            }
+            default -> List.of();
+        };
+    }
+
+    private static Map<Parameter, List<Hazard>> bindParameters(
+            Expression.Lambda lambda, List<List<Hazard>> hazards, Map<Parameter, List<Hazard>> scope) {
+        Map<Parameter, List<Hazard>> inner = new HashMap<>(scope);
+        for (int index = 0; index < lambda.parameterTypes().size(); index++) {
+            inner.put(new Parameter(lambda.depth(), index), index < hazards.size() ? hazards.get(index) : List.of());
+        }
+        return inner;
+    }
+
+    private List<Hazard> findResultHazards(
+            Expression function, List<List<Hazard>> parameterHazards, Map<Parameter, List<Hazard>> scope) {
+        return function instanceof Expression.Lambda lambda
+                ? findHazards(lambda.body(), bindParameters(lambda, parameterHazards, scope))
+                : List.of();
     }
 
     private void checkOrder(List<? extends Expression> values) {
-        requireOrder(values, "Cannot order or compare %s");
+        requireOrder(values, Map.of(), ORDER_TEMPLATE);
     }
 
-    private void requireOrder(List<? extends Expression> values, String template) {
-        values.forEach(value -> findHazards(value).forEach(hazard -> {
+    private void requireOrder(List<? extends Expression> values, Map<Parameter, List<Hazard>> scope, String template) {
+        values.forEach(value -> findHazards(value, scope).forEach(hazard -> {
             ColumnPart source = hazard.source();
             if (hazard.error() != null) {
                 throw new BobbinException(
@@ -221,26 +323,50 @@ public final class TextOrderChecker {
     }
 
     private List<Hazard> findHazards(Expression value) {
-        if (value instanceof ColumnReference column) {
-            return List.copyOf(hazardsByColumn.get(column));
-        }
-        if (!(value instanceof Expression.Call(String name, List<Expression> arguments, Type type))
-                || !(type instanceof VarcharType || ExpressionProperties.isNested(type))) {
-            return List.of();
-        }
+        return findHazards(value, Map.of());
+    }
+
+    private List<Hazard> findHazards(Expression value, Map<Parameter, List<Hazard>> scope) {
+        return switch (value) {
+            case ColumnReference column -> List.copyOf(hazardsByColumn.get(column));
+            case Expression.LambdaParameter parameter ->
+                scope.getOrDefault(new Parameter(parameter.depth(), parameter.index()), List.of());
+            case Expression.Call call
+            when call.type() instanceof VarcharType || ExpressionProperties.isNested(call.type()) ->
+                findCallHazards(unwrapPatternAggregate(call), scope).stream()
+                        .distinct()
+                        .toList();
+            default -> List.of();
+        };
+    }
+
+    private List<Hazard> findCallHazards(Expression.Call call, Map<Parameter, List<Hazard>> scope) {
+        String name = call.name();
+        List<Expression> arguments = call.arguments();
         if (name.equals(Operators.FIELD)
                 && arguments.get(1) instanceof Expression.Literal(Type _, Value.LongValue(long field))) {
-            return selectField(findHazards(arguments.getFirst()), field);
+            return selectField(findHazards(arguments.getFirst(), scope), field);
+        }
+        if (MAPPING_FUNCTIONS.contains(name)) {
+            return findResultHazards(
+                    arguments.getLast(), listParameterHazards(call, arguments.size() - 1, scope), scope);
         }
         List<Hazard> hazards = new ArrayList<>();
         for (int index = 0; index < arguments.size(); index++) {
-            List<Integer> prefix = name.equals(Operators.ROW) ? List.of(index) : List.of();
-            if (!prefix.isEmpty() || (PASSING_FUNCTIONS.contains(name) && (index == 0 || !LOOKUPS.contains(name)))) {
-                findHazards(arguments.get(index))
+            List<Integer> prefix = name.equals(Operators.ROW) || name.equals("zip") ? List.of(index) : List.of();
+            if (!prefix.isEmpty() || passesArgument(call, index)) {
+                findHazards(arguments.get(index), scope)
                         .forEach(hazard -> hazards.add(hazard.withPath(Columns.concat(prefix, hazard.path()))));
             }
         }
         return hazards;
+    }
+
+    private static boolean passesArgument(Expression.Call call, int index) {
+        return PASSING_FUNCTIONS.contains(call.name())
+                || (index == 0 && LOOKUPS.contains(call.name()))
+                || (index == 1 && MAP_CONSTRUCTORS.contains(call.name()))
+                || (call.type() instanceof ArrayType && ARRAY_OR_TEXT_FUNCTIONS.contains(call.name()));
     }
 
     private static List<Hazard> selectField(List<Hazard> rowHazards, long field) {

@@ -172,6 +172,17 @@ class TextOrderTest {
                 "SELECT max(x) FROM t, UNNEST(ARRAY[value]) u(x)",
                 "SELECT id FROM t WHERE '1' > ALL (SELECT value FROM t)",
                 "SELECT greatest(value, '5') FROM t",
+                "SELECT f FROM t MATCH_RECOGNIZE (MEASURES id AS f PATTERN (a b) DEFINE b AS value > prev(value))",
+                "SELECT f FROM t MATCH_RECOGNIZE (MEASURES max(value) AS f PATTERN (a+) DEFINE a AS true)",
+                "SELECT max(value) FROM t MATCH_RECOGNIZE (ORDER BY id ALL ROWS PER MATCH PATTERN (a) DEFINE a AS true)",
+                "SELECT array_max(filter(array_agg(value), x -> x IS NOT NULL)) FROM t",
+                "SELECT array_max(transform(array_agg((id, value)), x -> x[2])) FROM t",
+                "SELECT any_match(array_agg(value), x -> x > '5') FROM t",
+                "SELECT reduce(array_agg(value), CAST('' AS varchar), (a, b) -> greatest(a, b), a -> a) FROM t",
+                "SELECT reduce(array_agg(value), CAST('' AS varchar), (a, b) -> b, a -> a) > '5' FROM t",
+                "SELECT map_agg(id, value)[1] > '5' FROM t",
+                "SELECT map_filter(map_agg(id, value), (k, v) -> v > '5') FROM t",
+                "SELECT array_max(slice(ARRAY[value] || ARRAY[value], 1, 2)) FROM t",
                 "SELECT value FROM t GROUP BY ROLLUP (value) ORDER BY 1",
                 "SELECT value FROM t UNION SELECT 'x' ORDER BY 1",
                 "WITH c AS (SELECT value v, random() r FROM t) SELECT a.r FROM c a JOIN c b ON a.v < b.v"
@@ -179,6 +190,22 @@ class TextOrderTest {
     void refusesEachUseOfTheOrder(String sql) throws IOException {
         writeValues("7,25~1250,5");
         assertThatThrownBy(() -> executeQuery(sql)).hasMessageContaining("Cannot order or compare column value");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT array_max(transform(array_agg(value), x -> CAST(replace(x, ',', '.') AS double))) FROM t",
+                "SELECT array_max(transform(array_agg(value), x -> x || '')) FROM t",
+                "SELECT array_max(transform(array_agg((value, 'a')), x -> x[2])) FROM t",
+                "SELECT map_filter(map_agg('a', value), (k, v) -> k > '5') FROM t",
+                "SELECT max(reverse(value)) FROM t",
+                "SELECT max(f) FROM t MATCH_RECOGNIZE (MEASURES max(id) AS f, last(value) AS v PATTERN (a+) DEFINE a AS value <> '')",
+                "SELECT max(label) FROM t MATCH_RECOGNIZE (MEASURES classifier() AS label ALL ROWS PER MATCH PATTERN (a) DEFINE a AS true)"
+            })
+    void ordersOtherValuesInLambdasAndPatterns(String sql) throws IOException {
+        writeValues("7,25~1250,5");
+        assertThat(executeQuery(sql)).hasSize(1);
     }
 
     private void writeNestedDates() throws IOException {

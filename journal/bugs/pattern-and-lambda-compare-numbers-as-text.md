@@ -1,0 +1,11 @@
+# Lambdas, maps and MATCH_RECOGNIZE hid a column from the check of text order
+
+- **Found by:** An independent tester of the check's fixes.
+- **Symptom:** `max(amount)` was refused for numbers that are read as text, but `amount > prev(amount)` in a pattern, `array_max(filter(...))` and
+  `map_agg(id, amount)[2] > ...` compared them as text.
+- **Cause:** `TextOrderChecker` did not follow a value into or out of a lambda, to which `MATCH_RECOGNIZE` is lowered, nor through most array and map functions.
+- **Fix:** It binds the parameters of the lambdas of array, map and pattern functions, and knows the functions that keep elements or values.
+- **Failed attempts:** None.
+- **Limits:** The keys of a map, `map_entries` and `reduce_agg` are not followed, so their results are ordinary text.
+- **Cost:** Only plans that read such a column pay; that was not timed.
+- **Test:** `TextOrderTest.refusesEachUseOfTheOrder` and `ordersOtherValuesInLambdasAndPatterns`.
