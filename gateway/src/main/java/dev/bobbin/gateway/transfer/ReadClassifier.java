@@ -74,11 +74,18 @@ public final class ReadClassifier {
                 .isPresent();
     }
 
-    /** Returns empty if the text was split inside its prepared statement, whose remainder can look like a read. */
+    /**
+     * A split inside the prepared statement leaves a remainder that can look like any statement. Only the start of the prepared
+     * statement is certain, so this returns empty unless that decides.
+     */
     private static Optional<StatementText.Parts> findParts(QuerySummary query) {
         return Optional.of(StatementText.splitText(query.sql()))
-                .filter(parts -> parts.preparedStatements().isEmpty()
-                        || StatementText.findExecutedName(parts.sql()).isPresent());
+                .filter(parts -> parts.preparedStatements().isEmpty() || executesName(readPrefix(parts.sql())));
+    }
+
+    private static boolean executesName(List<Token> tokens) {
+        return tokens.getFirst().getType() == SqlBaseLexer.EXECUTE
+                && tokens.get(1).getType() != SqlBaseLexer.IMMEDIATE;
     }
 
     public static boolean isRead(String sql, Map<String, String> preparedStatements) {

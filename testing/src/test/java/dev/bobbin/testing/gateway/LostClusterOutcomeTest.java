@@ -75,11 +75,14 @@ class LostClusterOutcomeTest {
     void aSemicolonInAPreparedWriteDoesNotMakeItARead() {
         JsonNode read = executePrepared("SELECT 1", "");
         JsonNode write = executePrepared("INSERT INTO t -- daily load;\nSELECT 1", "");
+        JsonNode commented =
+                executePrepared("/* USE s;\nEXECUTE IMMEDIATE -- preview\n'SELECT 1' */ INSERT INTO t TABLE u", "");
 
         stopLeader();
 
         assertThat(fetchErrorName(read)).isEqualTo(READ_ERROR);
         assertThat(fetchErrorName(write)).isEqualTo(WRITE_ERROR);
+        assertThat(fetchErrorName(commented)).isEqualTo(WRITE_ERROR);
     }
 
     private JsonNode postResume(String queryId) {
