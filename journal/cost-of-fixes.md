@@ -40,7 +40,6 @@ timed by itself.
 | Availability | Unread large pages take up to four times a gateway's heap on its disk | [stalled-reader-blocks-large-pages](bugs/stalled-reader-blocks-large-pages.md) |
 | Availability | An imported file with a reused column name is refused if its import cannot be dated | [moved-name-outlives-its-column](bugs/moved-name-outlives-its-column.md) |
 | Availability | A drain waits while the gateways' store is down | [drain-loses-reports-and-errors](bugs/drain-loses-reports-and-errors.md) |
-| Availability | A stopping gateway holds a cancel for only 5 s more, and then leaves it unconfirmed | [restart-waits-for-held-requests](bugs/restart-waits-for-held-requests.md) |
 | Availability | A task's last attempts can wait for a busy worker | [full-worker-disks-exhaust-retries](bugs/full-worker-disks-exhaust-retries.md) |
 | Availability | A `chmod` or a new copy of a local file can fail a query that reads it | [file-replaced-with-equal-size-and-time](bugs/file-replaced-with-equal-size-and-time.md) |
 | Format | `log`, `plan`, `worker-control`, `spool-control`, `spool-storage` and `aggregate-state` go from 3 to 4, so the upgrade is a drain | Many |

@@ -6,7 +6,6 @@ import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.gateway.api.AdminApi;
 import dev.bobbin.gateway.api.ApiRoutes;
 import dev.bobbin.gateway.api.CancellationSender;
-import dev.bobbin.gateway.api.HoldDeadlines;
 import dev.bobbin.gateway.api.LateCancellations;
 import dev.bobbin.gateway.api.MovedQueryReplies;
 import dev.bobbin.gateway.api.PendingRequestSender;
@@ -112,14 +111,13 @@ public final class GatewayNode implements AutoCloseable {
         components.register(new GatewayMetrics(registry, clusters, settings, queue, historyBuffer)::close);
 
         Routes routes = new Routes();
-        HoldDeadlines holds = new HoldDeadlines();
         LateCancellations lateCancellations = new LateCancellations(configuration, database, clusters);
         components.register(lateCancellations::close);
         PendingRequestSender pendingRequests =
                 new PendingRequestSender(configuration, database, settings, clusters, mover, lateCancellations);
         components.register(pendingRequests::close);
         CancellationSender cancellations = new CancellationSender(
-                configuration, settings, queue, pendingRequests, lateCancellations, mover, reads, holds);
+                configuration, settings, queue, pendingRequests, lateCancellations, mover, reads);
         TombstoneWriter tombstones = new TombstoneWriter(clusters, configuration);
         components.register(tombstones::close);
         QueryCanceler canceler = new QueryCanceler(settings, queue, tombstones, cancellations);
@@ -139,12 +137,9 @@ public final class GatewayNode implements AutoCloseable {
                         new MovedQueryReplies(mover, reads),
                         outages,
                         lateCancellations,
-                        holds,
                         registry)
                 .addTo(routes);
-        components
-                .register(new SegmentProxy(configuration, settings, holds, registry))
-                .addTo(routes);
+        components.register(new SegmentProxy(configuration, settings, registry)).addTo(routes);
         ApiRoutes apiRoutes = new ApiRoutes(routes, authenticator);
         new AdminApi(clusters, settings, settingsStore, outages).addTo(apiRoutes);
         queryApi.addTo(apiRoutes);
@@ -156,7 +151,6 @@ public final class GatewayNode implements AutoCloseable {
         components.register(database::prepareClose);
         HttpServer server = HttpServer.start(configuration, routes, options);
         components.register(server::close);
-        components.register(holds::beginStop);
         port = server.getPort();
     }
 

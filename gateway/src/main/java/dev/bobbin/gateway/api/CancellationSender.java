@@ -47,7 +47,6 @@ public final class CancellationSender {
     private final LateCancellations lateCancellations;
     private final ReadMover mover;
     private final MovableReads reads;
-    private final HoldDeadlines holds;
     private final Duration holdTime;
 
     public CancellationSender(
@@ -57,22 +56,20 @@ public final class CancellationSender {
             PendingRequestSender pendingRequests,
             LateCancellations lateCancellations,
             ReadMover mover,
-            MovableReads reads,
-            HoldDeadlines holds) {
+            MovableReads reads) {
         this.settings = settings;
         this.queue = queue;
         this.pendingRequests = pendingRequests;
         this.lateCancellations = lateCancellations;
         this.mover = mover;
         this.reads = reads;
-        this.holds = holds;
         holdTime = Comparators.min(
                 MAX_HOLD_TIME, configuration.get(GatewayConfig.HOLD_TIME).multipliedBy(HOLD_TIME_FACTOR));
     }
 
     /** Returns the time until which a cancellation that arrives now is held. */
     Deadline createDeadline() {
-        return holds.createDeadline(holdTime);
+        return Deadline.after(holdTime);
     }
 
     /** Returns the reply of the query's present owner to {@code request}, or status 503 if there is none by {@code deadline}. */

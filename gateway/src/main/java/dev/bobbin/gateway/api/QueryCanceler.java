@@ -111,7 +111,7 @@ public final class QueryCanceler {
             if (reply.isPresent()) {
                 return reply.get();
             }
-            if (lastAttemptDeadline.hasPassed() || deadline.hasPassed()) {
+            if (lastAttemptDeadline.hasPassed()) {
                 return CancellationSender.createUnconfirmedReply(queryId, reason);
             }
             Thread.sleep(RETRY_DELAY);

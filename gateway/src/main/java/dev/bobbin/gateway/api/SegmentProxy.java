@@ -76,7 +76,6 @@ public final class SegmentProxy implements Closeable {
 
     private final Configuration configuration;
     private final SettingsLoader settings;
-    private final HoldDeadlines holds;
     private final ResponseBudget budget;
     private final MeterRegistry registry;
     private final Map<String, SpoolConnection> connectionsByCluster = new ConcurrentHashMap<>();
@@ -86,11 +85,9 @@ public final class SegmentProxy implements Closeable {
             .buildAsync();
     private final Map<String, Deadline> relayDeadlinesByCluster = new ConcurrentHashMap<>();
 
-    public SegmentProxy(
-            Configuration configuration, SettingsLoader settings, HoldDeadlines holds, MeterRegistry registry) {
+    public SegmentProxy(Configuration configuration, SettingsLoader settings, MeterRegistry registry) {
         this.configuration = configuration;
         this.settings = settings;
-        this.holds = holds;
         this.registry = registry;
         budget = new ResponseBudget(
                 Runtime.getRuntime().maxMemory() / 10, Runtime.getRuntime().maxMemory() / 10);
@@ -112,7 +109,7 @@ public final class SegmentProxy implements Closeable {
     }
 
     private HttpReply getSegment(HttpCall call) throws InterruptedException {
-        Deadline deadline = holds.createDeadline(HOLD_TIME);
+        Deadline deadline = Deadline.after(HOLD_TIME);
         Optional<HttpReply> reply;
         try {
             Cluster cluster = getOwner(call);
@@ -121,9 +118,7 @@ public final class SegmentProxy implements Closeable {
                 reply = fetchSegment(call, cluster, reply.get().parseJson(Location.class), deadline);
             }
         } catch (StoreUnavailableException _) {
-            while (!deadline.hasPassed()) {
-                Thread.sleep(RETRY_DELAY);
-            }
+            Thread.sleep(deadline.getRemaining());
             reply = Optional.empty();
         }
         return reply.map(StatementProxy::relay)
@@ -220,7 +215,7 @@ public final class SegmentProxy implements Closeable {
     private HttpReply acknowledgeSegment(HttpCall call) throws InterruptedException {
         return getOwner(call)
                 .getLeader()
-                .send(createRequest(call, ""), holds.createDeadline(ACKNOWLEDGEMENT_TIMEOUT))
+                .send(createRequest(call, ""), Deadline.after(ACKNOWLEDGEMENT_TIMEOUT))
                 .map(StatementProxy::relay)
                 .orElseGet(() -> HttpReply.ofStatus(HttpStatus.OK_200));
     }

@@ -94,7 +94,6 @@ public final class StatementProxy {
     private final MovedQueryReplies movedQueries;
     private final OutageMonitor outages;
     private final LateCancellations lateCancellations;
-    private final HoldDeadlines holds;
     private final Optional<String> publicUri;
     private final Duration holdTime;
     private final Duration failoverTimeout;
@@ -120,7 +119,6 @@ public final class StatementProxy {
             MovedQueryReplies movedQueries,
             OutageMonitor outages,
             LateCancellations lateCancellations,
-            HoldDeadlines holds,
             MeterRegistry registry) {
         this.authenticator = authenticator;
         this.settings = settings;
@@ -135,7 +133,6 @@ public final class StatementProxy {
         this.movedQueries = movedQueries;
         this.outages = outages;
         this.lateCancellations = lateCancellations;
-        this.holds = holds;
         publicUri = configuration.find(GatewayConfig.PUBLIC_URI).map(uri -> uri.replaceFirst("/+$", ""));
         holdTime = configuration.get(GatewayConfig.HOLD_TIME);
         failoverTimeout = configuration.get(GatewayConfig.FAILOVER_TIMEOUT);
@@ -217,7 +214,7 @@ public final class StatementProxy {
                     .map(statement::createSubmission)
                     .orElse(statement);
             String receipt = authenticator.createReceipt(call, principal.user());
-            Deadline finalDeadline = holds.createDeadline(MAX_POST_HOLD_TIME.minus(elapsed));
+            Deadline finalDeadline = Deadline.after(MAX_POST_HOLD_TIME.minus(elapsed));
             // The timeouts of several calls to a paused store add up. A late registration is never polled, so it never
             // starts.
             return Deadline.after(POST_TIMEOUT.minus(elapsed))
@@ -234,7 +231,7 @@ public final class StatementProxy {
     /** A statement waits here for a short failover, which keeps it off the store, and otherwise goes to the queue. */
     private HttpReply submitStatement(ClientStatement statement, String receipt, Deadline finalDeadline)
             throws InterruptedException {
-        Deadline queueDeadline = holds.createDeadline(Comparators.min(holdTime, finalDeadline.getRemaining()));
+        Deadline queueDeadline = Deadline.after(Comparators.min(holdTime, finalDeadline.getRemaining()));
         long arrivalNanoTime = System.nanoTime();
         while (true) {
             try {
@@ -307,7 +304,7 @@ public final class StatementProxy {
                         call,
                         cluster,
                         request,
-                        holds.createDeadline(
+                        Deadline.after(
                                 outages.isReachedElsewhere(cluster)
                                         ? holdTime.dividedBy(CUT_OFF_HOLD_DIVISOR)
                                         : holdTime));
@@ -425,7 +422,7 @@ public final class StatementProxy {
             HttpCall call, Cluster cluster, OutgoingRequest request, Principal principal) throws InterruptedException {
         record Report(QuerySummary summary) {}
 
-        Deadline deadline = holds.createDeadline(holdTime);
+        Deadline deadline = Deadline.after(holdTime);
         Optional<HttpReply> report = cluster.getLeader()
                 .send(QueryApi.createRequest("GET", call.getQueryId().value(), principal), deadline);
         if (report.isEmpty() || report.get().status() != HttpStatus.OK_200) {
@@ -539,7 +536,7 @@ public final class StatementProxy {
         }
         OutgoingRequest request = createRequest(call, new PollingClient(principal, false, ""));
         Cluster cluster = getOwner(call.getQueryId());
-        Optional<HttpReply> reply = cluster.getLeader().send(request, holds.createDeadline(holdTime));
+        Optional<HttpReply> reply = cluster.getLeader().send(request, Deadline.after(holdTime));
         if (reply.isEmpty()) {
             pendingRequests.addHeartbeat(cluster, call.getQueryId(), principal);
         }

@@ -182,9 +182,7 @@ public final class LeaderClient implements AutoCloseable {
         }
         synchronized (this) {
             while (leader == null && !deadline.hasPassed()) {
-                // The deadline can expire early.
-                TimeUnit.NANOSECONDS.timedWait(
-                        this, Math.min(deadline.getRemaining().toNanos(), PROBE_INTERVAL.toNanos()));
+                TimeUnit.NANOSECONDS.timedWait(this, deadline.getRemaining().toNanos());
             }
             return leader != null;
         }

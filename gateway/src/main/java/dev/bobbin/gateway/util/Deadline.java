@@ -10,22 +10,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
 
-/**
- * An instant on the monotonic clock.
- *
- * @param expiredEarly makes the deadline pass before {@code nanoTime}. It does not wake a thread that already waits
- */
-public record Deadline(long nanoTime, BooleanSupplier expiredEarly) {
+/** An instant on the monotonic clock. */
+public record Deadline(long nanoTime) {
     public static Deadline after(Duration duration) {
-        return new Deadline(System.nanoTime() + duration.toNanos(), () -> false);
+        return new Deadline(System.nanoTime() + duration.toNanos());
     }
 
     public Duration getRemaining() {
-        return expiredEarly.getAsBoolean()
-                ? Duration.ZERO
-                : Duration.ofNanos(Math.max(0, nanoTime - System.nanoTime()));
+        return Duration.ofNanos(Math.max(0, nanoTime - System.nanoTime()));
     }
 
     public boolean hasPassed() {
