@@ -9,4 +9,5 @@
   `rchar` was steady, but Netty's native transport receives with `recv`, which Linux does not count there; this was reasoned, not run.
 - **Fix:** `OversizedSegmentTest` has real spool nodes and a scripted leader that reads nothing from them. The gateway must request no block of a
   large page, and must request that of a small page in a large object. It fails without the size check. `LargeResultIT` keeps the download.
+- **Second reader:** An independent tester rated it stricter. It could miss a wrong size comparison if the request for the sizes takes over 3 s.
 - **Cost:** None in the product.

@@ -6,6 +6,7 @@
 - **Cause:** `TextOrderChecker` did not follow a value into or out of a lambda, to which `MATCH_RECOGNIZE` is lowered, nor through most array and map functions.
 - **Fix:** It binds the parameters of the lambdas of array, map and pattern functions, and knows the functions that keep elements or values.
 - **Failed attempts:** None.
-- **Limits:** The keys of a map, `map_entries` and `reduce_agg` are not followed, so their results are ordinary text.
+- **Still open:** The keys of a map, `map_entries` and `reduce_agg` are not followed, so their results are ordinary text. Neither is a value that `INSERT` or
+  `MERGE` stores in a declared `varchar`. No fix was tried. `TextOrderTest.refusesTheOrderOfAMapKeyOrEntry` is expected to fail.
 - **Cost:** Only plans that read such a column pay; that was not timed.
 - **Test:** `TextOrderTest.refusesEachUseOfTheOrder` and `ordersOtherValuesInLambdasAndPatterns`.

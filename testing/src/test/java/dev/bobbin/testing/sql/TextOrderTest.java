@@ -208,6 +208,18 @@ class TextOrderTest {
         assertThat(executeQuery(sql)).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ExpectedFailure("pattern-and-lambda-compare-numbers-as-text")
+    @ValueSource(
+            strings = {
+                "SELECT array_max(map_keys(map_agg(value, id))) FROM t",
+                "SELECT map_entries(map_agg(id, value))[1][2] > '5' FROM t"
+            })
+    void refusesTheOrderOfAMapKeyOrEntry(String sql) throws IOException {
+        writeValues("7,25~1250,5");
+        assertThatThrownBy(() -> executeQuery(sql)).hasMessageContaining("Cannot order or compare column value");
+    }
+
     private void writeNestedDates() throws IOException {
         String row = """
                 {"stop": {"city": "Leeds", "day": "%1$s"}, "legs": [{"city": "York", "day": "%1$s"}], "days": ["%1$s"], "daysByCity": {"": "%1$s"}}
