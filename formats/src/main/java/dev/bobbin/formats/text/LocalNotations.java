@@ -36,8 +36,9 @@ final class LocalNotations {
             + "|[+\\-−]?(?:" + CURRENCY + ")?[.,]\\d{1,38}%?"
             + "|" + CURRENCY + "\\h*+-|-\\h*+" + CURRENCY);
 
-    /** Codes and IP addresses that {@link #NUMBER} matches too. */
-    private static final Pattern CODE = Pattern.compile("[A-Z]{3}-?\\d++|kr\\d++|\\d{1,3}(?:\\.[12]\\d\\d){3}");
+    /** Codes, IP addresses and telephone numbers that {@link #NUMBER} matches too. */
+    private static final Pattern CODE = Pattern.compile(
+            "[A-Z]{3}-?\\d++|kr\\d++|\\d{1,3}(?:\\.[12]\\d\\d){3}|(?:\\+\\d{1,3}|\\d{3})(?: \\d{3}){2}|\\+\\d{1,3}(?: \\d{3}){3,4}");
 
     private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)(?:day|sday|nesday|rsday|urday)?\\.?,? )?";
     private static final String DAY = "(?:0?[1-9]|[12]\\d|3[01])";
@@ -78,9 +79,10 @@ final class LocalNotations {
 
     /** The groups are the separator, the time of day and the offset. */
     private static final Pattern ZONED_TIMESTAMP = Pattern.compile(
-            "\\d{4}-\\d\\d-\\d\\d([T ])(\\d\\d:[\\d:.]{2,18})(Z| ?UTC| ?[+-]\\d\\d(?::?\\d\\d)?| [A-Z]{1,3}T| [A-Z]\\w++/[\\w/]++)");
+            "\\d{4}-\\d\\d-\\d\\d([T ])(\\d\\d:[\\d:.]{2,18})(Z| ?UTC| ?[+-]\\d\\d(?::?\\d\\d)?| [A-Z]{1,3}T| [A-Z]\\w{1,20}+/[\\w/]{1,40}+)");
 
-    private static final Pattern UTC_SUFFIX = Pattern.compile("(?:Z|UTC|\\+00(?::?00)?)$");
+    /** Splits report only these formats or the inspected one, which bounds the {@link TextNotation}s of a column. */
+    private static final Pattern UTC_FORMAT = Pattern.compile("[T ]\\d*+(?:Z| ?UTC| Etc/UTC| ?\\+00(?::?00)?)");
 
     /** A longer integer with a plus sign may be a telephone number. */
     private static final int MAX_SIGNED_DIGIT_COUNT = 6;
@@ -109,6 +111,10 @@ final class LocalNotations {
         UNQUOTED_NUMBER,
         NEGATIVE_NUMBER,
         INTEGER_WITH_PLUS,
+        BEYOND_BIGINT,
+        NUMBER_OF_19_DIGITS,
+        NUMBER_OF_20_DIGITS,
+        OTHER_NUMBER,
         QUOTED_NUMBER,
         BLANK_STRING,
         T_SEPARATOR,
@@ -205,6 +211,12 @@ final class LocalNotations {
         if (text.startsWith("-")) {
             addTrait(Trait.NEGATIVE_NUMBER);
         }
+        addTrait(
+                switch (text.length() == number.integerDigitCount() ? text.length() : 0) {
+                    case 19 -> Trait.NUMBER_OF_19_DIGITS;
+                    case 20 -> Trait.NUMBER_OF_20_DIGITS;
+                    default -> Trait.OTHER_NUMBER;
+                });
         if (!number.isCode()) {
             return;
         }
@@ -212,8 +224,10 @@ final class LocalNotations {
             hasOrdinaryText = true;
         } else if (text.startsWith("+") && number.integerDigitCount() <= MAX_SIGNED_DIGIT_COUNT) {
             addTrait(Trait.INTEGER_WITH_PLUS);
-        } else if (!text.startsWith("+") && new BigInteger(text).bitLength() <= Long.SIZE) {
+        } else if (text.equals("-0")) {
             causes.add(Cause.CODE_LIKE_NUMBER);
+        } else if (!text.startsWith("+") && new BigInteger(text).bitLength() <= Long.SIZE) {
+            addTrait(Trait.BEYOND_BIGINT);
         } else {
             hasOrdinaryText = true;
         }
@@ -241,13 +255,19 @@ final class LocalNotations {
         if (traits.contains(Trait.T_SEPARATOR) && traits.contains(Trait.SPACE_SEPARATOR)) {
             causes.add(Cause.SEPARATOR);
         }
-        if (traits.contains(Trait.INTEGER_WITH_PLUS) && traits.contains(Trait.NEGATIVE_NUMBER)) {
+        if ((traits.contains(Trait.INTEGER_WITH_PLUS) && traits.contains(Trait.NEGATIVE_NUMBER))
+                || (traits.contains(Trait.BEYOND_BIGINT) && hasDifferentWidths())) {
             causes.add(Cause.CODE_LIKE_NUMBER);
         }
         if (traits.contains(Trait.UNQUOTED_NUMBER)
                 && (traits.contains(Trait.QUOTED_NUMBER) || traits.contains(Trait.BLANK_STRING))) {
             causes.add(Cause.JSON_STRING);
         }
+    }
+
+    private boolean hasDifferentWidths() {
+        return traits.contains(Trait.OTHER_NUMBER)
+                || (traits.contains(Trait.NUMBER_OF_19_DIGITS) && traits.contains(Trait.NUMBER_OF_20_DIGITS));
     }
 
     private void addTimestampFormat(@Nullable String format) {
@@ -275,7 +295,7 @@ final class LocalNotations {
         return !hasOrdinaryText()
                 && causes.isEmpty()
                 && timestampFormat != null
-                && !UTC_SUFFIX.matcher(timestampFormat).find();
+                && !UTC_FORMAT.matcher(timestampFormat).matches();
     }
 
     /**
@@ -302,9 +322,10 @@ final class LocalNotations {
         return character >= '0' && character <= '9';
     }
 
-    /** A quoted number is a code unless others have no quotes, and so is {@code +49} unless others are negative. */
+    /** A quoted number is a code unless others have no quotes, {@code +49} unless others are negative, and a long integer unless the widths differ. */
     boolean hasOrdinaryText() {
         return hasOrdinaryText
+                || (traits.contains(Trait.BEYOND_BIGINT) && !hasDifferentWidths())
                 || (traits.contains(Trait.QUOTED_NUMBER) && !traits.contains(Trait.UNQUOTED_NUMBER))
                 || (traits.contains(Trait.INTEGER_WITH_PLUS) && !traits.contains(Trait.NEGATIVE_NUMBER));
     }

@@ -6,9 +6,12 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Decides whether a {@code varchar} partition key can be ordered. All of its values are known, so numbers are refused only if they are misordered. */
 public final class PartitionOrder {
+    private static final Pattern VERSION = Pattern.compile("\\d{1,3}(?:\\.\\d{1,3}){2,5}");
+
     private PartitionOrder() {}
 
     /** Returns why the order of {@code texts} is not that of their numbers or dates. A marker such as {@code unknown} is no cause. */
@@ -18,7 +21,7 @@ public final class PartitionOrder {
                 .toList();
         LocalNotations notations = new LocalNotations();
         values.forEach(text -> notations.addValue(text, false));
-        if (notations.hasOrdinaryText()) {
+        if (notations.hasOrdinaryText() || values.stream().allMatch(VERSION.asMatchPredicate())) {
             return Optional.empty();
         }
         if (!values.stream().allMatch(text -> NumberText.parse(text) != null)) {

@@ -73,6 +73,8 @@ class PartitionOrderTest {
         "2023~2024~unknown, unknown",
         "2024-01-01~2024-02-01~null, null",
         "2024-09~2024-10, 2024-10",
+        "23.10.12~24.01.15, 24.01.15",
+        "1.100.200~1.101.300, 1.101.300",
         "9~10~EU, EU"
     })
     void ordersAKeyThatIsTextOrInOrder(String values, String maximum) throws IOException {

@@ -109,6 +109,8 @@ class TextOrderTest {
             9,1~10,25~,5 | decimal commas
             +5~+10~-9~0 | plus sign
             9~-0~10 | -0
+            9400111202555842748~10002024010112345648 | beyond a bigint
+            +1 250 000~-950 | separators
             9~18446744073709551615~25 | beyond a bigint
             """)
     void refusesTheOrderUntilTextIsDeclared(String values, String cause) throws IOException {
@@ -139,6 +141,9 @@ class TextOrderTest {
                 "12 Main~9 Elm",
                 "9A~12A",
                 "NA~EU",
+                "10002024010112345648~10002024010112345649~n/a",
+                "9100111202555842748~9400111202555842749",
+                "+48 600 123 139~+351 912 345 678~600 123 139",
                 "Market 01~Market 12",
                 "Decile 10~Deck 11~Junction 2024",
                 "+49~+1~+353",
