@@ -422,6 +422,54 @@ class SpoolCapacityTest {
         assertThat(second.endMillis - first.endMillis).isGreaterThan(120_000);
     }
 
+    /** Each query has an estimate of 20 MB, and has written nothing. */
+    @Test
+    void failureThatFreesNoSpaceDelaysNoOtherFailure() {
+        assertQueriesFailTogetherInFullSpool(6);
+    }
+
+    @Test
+    @ExpectedFailure("full-spool-fails-one-query-at-a-time")
+    void queriesThatWaitForTheSlotsOfRefusedAttemptsFailWithThem() {
+        assertQueriesFailTogetherInFullSpool(24);
+    }
+
+    private void assertQueriesFailTogetherInFullSpool(int queryCount) {
+        options.resumableWriteChance = 1;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        for (int count = 0; count < queryCount; count++) {
+            cluster.submit(QuerySpec.of(StageSpec.of(0, 1, List.of(), 3000).withOutputBytes(10 * MEGABYTE)));
+        }
+        cluster.events.runFor(2000);
+        cluster.spoolNodes.forEach(node -> node.usedBytes = node.capacityBytes);
+
+        cluster.events.runFor(40_000);
+
+        assertThat(cluster.clients)
+                .extracting(client -> client.failure == null ? null : client.failure.name())
+                .containsOnly("SPOOL_CAPACITY_EXCEEDED");
+    }
+
+    /** The first query has a small estimate and fills the spool. The nodes report its space as free 5 s after its failure. */
+    @Test
+    void queryWaitsForTheUnfinishedObjectsOfAFailedOneToBeDeleted() {
+        options.resumableWriteChance = 1;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient large = cluster.submit(QuerySpec.of(StageSpec.of(0, 1, List.of(), 3000)));
+        SimulatedClient other = cluster.submit(QuerySpec.of(StageSpec.of(0, 1, List.of(), 3000)));
+        cluster.events.runFor(2000);
+        options.refusedWriteBytes.put(large.queryId, 200 * MEGABYTE);
+        cluster.spoolNodes.forEach(node -> node.usedBytes = node.capacityBytes);
+
+        cluster.runUntilDone(large);
+        cluster.events.runFor(5000);
+        cluster.spoolNodes.forEach(node -> node.usedBytes = 0);
+        cluster.runUntilDone(other);
+
+        assertThat(large.failure.name()).isEqualTo("SPOOL_CAPACITY_EXCEEDED");
+        assertThat(other.failure).isNull();
+    }
+
     /** Each attempt of the slow task has written half of the spool when it is refused. */
     @Test
     void duplicateThatFillsTheSpoolIsCanceledAndNotRepeated() {

@@ -208,8 +208,10 @@ public final class SpaceShortages {
                 queryToFail.getId(),
                 CoordinatorErrorCode.SPOOL_CAPACITY_EXCEEDED,
                 "The spool is full. " + capacity.describeUse(queryToFail));
-        // The estimate covers the failed query's unfinished objects, which are not in the log.
-        recordFreedSpace(capacity.estimatePeakBytes(queryToFail));
+        // Only the estimate covers the unfinished objects whose size no refusal has reported.
+        recordFreedSpace(Math.max(
+                SpoolCapacity.getHeldBytes(queryToFail),
+                queryToFail.hasUnreportedOutput() ? capacity.estimatePeakBytes(queryToFail) : 0));
     }
 
     private void recordFreedSpace(long freedBytes) {

@@ -100,6 +100,7 @@ public final class QueryRun {
     private boolean polled;
     private boolean awaitingPoll;
     private long unsavedBytes;
+    private int refusedAttemptCount;
     private final MonotonicProgress progress = new MonotonicProgress();
 
     /** Orders one user's queries that tie: by arrival, except that each long attempt moves its query to the end. */
@@ -252,6 +253,15 @@ public final class QueryRun {
 
     public void addUnsavedBytes(long deltaBytes) {
         unsavedBytes += deltaBytes;
+    }
+
+    public void addRefusedAttempts(int delta) {
+        refusedAttemptCount += delta;
+    }
+
+    /** Returns whether an attempt has had no refused write, so that {@link #getUnsavedBytes} omits its object. */
+    public boolean hasUnreportedOutput() {
+        return attemptCount > refusedAttemptCount;
     }
 
     /** Returns whether this is the first poll that the leader of this term has received. */

@@ -72,6 +72,7 @@ final class AttemptRun {
     private AttemptProgress progress;
     private double recentCpuShare;
     private long writtenBytes;
+    private boolean wasRefused;
     private boolean hasFurtherCandidates;
     private boolean workerWasSuspected;
 
@@ -142,7 +143,13 @@ final class AttemptRun {
         return writtenBytes;
     }
 
-    void setWrittenBytes(long newWrittenBytes) {
+    void recordRefusal(long newWrittenBytes) {
+        getStage().getQuery().addRefusedAttempts(wasRefused ? 0 : 1);
+        wasRefused = true;
+        setWrittenBytes(newWrittenBytes);
+    }
+
+    private void setWrittenBytes(long newWrittenBytes) {
         getStage().getQuery().addUnsavedBytes(newWrittenBytes - writtenBytes);
         writtenBytes = newWrittenBytes;
     }
@@ -234,6 +241,7 @@ final class AttemptRun {
         getStage().addRunningCpuMillis(-progress.cpuMillis());
         addRunningFraction(-progress.fraction());
         setWrittenBytes(0);
+        getStage().getQuery().addRefusedAttempts(wasRefused ? -1 : 0);
     }
 
     /** A speculative attempt repeats work that is counted already. The fraction of an empty input can be NaN. */

@@ -104,7 +104,7 @@ final class AttemptTracker {
     /** The first report may start the query's wait for space. The next one outside that wait gets new spool nodes. */
     void onWriteRefused(AttemptRun attempt, long writtenBytes) {
         boolean hasWrittenMore = writtenBytes > attempt.getWrittenBytes();
-        attempt.setWrittenBytes(writtenBytes);
+        attempt.recordRefusal(writtenBytes);
         if (cancelRefusedDuplicates(attempt.getTask()).contains(attempt)) {
             return;
         }
