@@ -65,7 +65,6 @@ public final class TextOrderChecker {
             "flatten",
             "map_concat",
             "map_union",
-            "map_values",
             "repeat",
             Operators.COALESCE,
             Operators.CASE,
@@ -95,18 +94,30 @@ public final class TextOrderChecker {
             "map_filter",
             "shuffle",
             "slice",
-            "transform_keys",
             "trim_array");
 
-    /** The second argument of these gives the values of a map. */
-    private static final Set<String> MAP_CONSTRUCTORS = Set.of("map", "map_agg", "multimap_agg");
+    /** The first argument of these gives the keys of a map, and the second its values. */
+    private static final Set<String> MAP_CONSTRUCTORS =
+            Set.of("array_histogram", "histogram", "map", "map_agg", "multimap_agg");
+
+    private static final Set<String> MAP_READERS =
+            Set.of(Operators.SUBSCRIPT, "element_at", "map_entries", "map_keys", "map_values");
 
     /** These keep the elements of arrays, but make ordinary text of strings. */
     private static final Set<String> ARRAY_OR_TEXT_FUNCTIONS = Set.of("concat", "reverse");
 
     /** These return the results of their last argument, which is a lambda. */
-    private static final Set<String> MAPPING_FUNCTIONS =
-            Set.of("map_zip_with", "reduce", "transform", "transform_values", "zip_with", PatternFunctions.MATCH);
+    private static final Set<String> MAPPING_FUNCTIONS = Set.of(
+            "map_zip_with",
+            "reduce",
+            "transform",
+            "transform_keys",
+            "transform_values",
+            "zip_with",
+            PatternFunctions.MATCH);
+
+    /** In a path, this leads to the keys of a map. Its values, like the elements of an array, need no step. */
+    private static final int KEY_STEP = -1;
 
     private static final String ORDER_TEMPLATE = "Cannot order or compare %s";
 
@@ -204,8 +215,12 @@ public final class TextOrderChecker {
                             unnest.addedColumns().get(outputIndex++), selectField(findHazards(collection), field));
                 }
             } else {
-                outputIndex += collection.type() instanceof MapType ? 1 : 0;
-                passValue(collection, unnest.addedColumns().get(outputIndex++));
+                List<Hazard> hazards = findHazards(collection);
+                if (collection.type() instanceof MapType) {
+                    hazardsByColumn.putAll(unnest.addedColumns().get(outputIndex++), selectField(hazards, KEY_STEP));
+                    hazards = selectValues(hazards);
+                }
+                hazardsByColumn.putAll(unnest.addedColumns().get(outputIndex++), hazards);
             }
         }
     }
@@ -262,8 +277,18 @@ public final class TextOrderChecker {
             case "transform", "filter", "all_match", "any_match", "none_match", "array_first" ->
                 List.of(argument.apply(0));
             case "zip_with" -> List.of(argument.apply(0), argument.apply(1));
-            case "map_filter", "transform_keys", "transform_values" -> List.of(List.of(), argument.apply(0));
-            case "map_zip_with" -> List.of(List.of(), argument.apply(0), argument.apply(1));
+            case "map_filter", "transform_keys", "transform_values" -> {
+                List<Hazard> map = argument.apply(0);
+                yield List.of(selectField(map, KEY_STEP), selectValues(map));
+            }
+            case "map_zip_with" -> {
+                List<Hazard> first = argument.apply(0);
+                List<Hazard> second = argument.apply(1);
+                yield List.of(
+                        selectField(Columns.concat(first, second), KEY_STEP),
+                        selectValues(first),
+                        selectValues(second));
+            }
             case "reduce" -> {
                 List<Hazard> initial = argument.apply(1);
                 List<Hazard> elements = argument.apply(0);
@@ -348,15 +373,36 @@ public final class TextOrderChecker {
             return selectField(findHazards(arguments.getFirst(), scope), field);
         }
         if (MAPPING_FUNCTIONS.contains(name)) {
-            return findResultHazards(
-                    arguments.getLast(), listParameterHazards(call, arguments.size() - 1, scope), scope);
+            List<List<Hazard>> parameters = listParameterHazards(call, arguments.size() - 1, scope);
+            List<Hazard> results = findResultHazards(arguments.getLast(), parameters, scope);
+            return switch (name) {
+                case "transform_keys" -> Columns.concat(addStep(results, KEY_STEP), parameters.get(1));
+                case "transform_values", "map_zip_with" ->
+                    Columns.concat(addStep(parameters.getFirst(), KEY_STEP), results);
+                default -> results;
+            };
+        }
+        if (MAP_READERS.contains(name) && arguments.getFirst().type() instanceof MapType) {
+            List<Hazard> map = findHazards(arguments.getFirst(), scope);
+            return switch (name) {
+                case "map_keys" -> selectField(map, KEY_STEP);
+                case "map_entries" ->
+                    Columns.concat(addStep(selectField(map, KEY_STEP), 0), addStep(selectValues(map), 1));
+                default -> selectValues(map);
+            };
+        }
+        if (name.equals("map_from_entries") || name.equals("multimap_from_entries")) {
+            List<Hazard> entries = findHazards(arguments.getFirst(), scope);
+            return Columns.concat(addStep(selectField(entries, 0), KEY_STEP), selectField(entries, 1));
         }
         List<Hazard> hazards = new ArrayList<>();
         for (int index = 0; index < arguments.size(); index++) {
-            List<Integer> prefix = name.equals(Operators.ROW) || name.equals("zip") ? List.of(index) : List.of();
-            if (!prefix.isEmpty() || passesArgument(call, index)) {
-                findHazards(arguments.get(index), scope)
-                        .forEach(hazard -> hazards.add(hazard.withPath(Columns.concat(prefix, hazard.path()))));
+            if (name.equals(Operators.ROW) || name.equals("zip")) {
+                hazards.addAll(addStep(findHazards(arguments.get(index), scope), index));
+            } else if (index == 0 && MAP_CONSTRUCTORS.contains(name)) {
+                hazards.addAll(addStep(findHazards(arguments.getFirst(), scope), KEY_STEP));
+            } else if (passesArgument(call, index)) {
+                hazards.addAll(findHazards(arguments.get(index), scope));
             }
         }
         return hazards;
@@ -367,6 +413,18 @@ public final class TextOrderChecker {
                 || (index == 0 && LOOKUPS.contains(call.name()))
                 || (index == 1 && MAP_CONSTRUCTORS.contains(call.name()))
                 || (call.type() instanceof ArrayType && ARRAY_OR_TEXT_FUNCTIONS.contains(call.name()));
+    }
+
+    private static List<Hazard> addStep(List<Hazard> hazards, int step) {
+        return hazards.stream()
+                .map(hazard -> hazard.withPath(Columns.concat(List.of(step), hazard.path())))
+                .toList();
+    }
+
+    private static List<Hazard> selectValues(List<Hazard> mapHazards) {
+        return mapHazards.stream()
+                .filter(hazard -> hazard.path().isEmpty() || hazard.path().getFirst() != KEY_STEP)
+                .toList();
     }
 
     private static List<Hazard> selectField(List<Hazard> rowHazards, long field) {

@@ -186,6 +186,11 @@ class TextOrderTest {
                 "SELECT reduce(array_agg(value), CAST('' AS varchar), (a, b) -> greatest(a, b), a -> a) FROM t",
                 "SELECT reduce(array_agg(value), CAST('' AS varchar), (a, b) -> b, a -> a) > '5' FROM t",
                 "SELECT map_agg(id, value)[1] > '5' FROM t",
+                "SELECT array_max(map_keys(histogram(value))) FROM t",
+                "SELECT max(k) FROM (SELECT map_agg(value, id) m FROM t), UNNEST(m) u(k, v)",
+                "SELECT map_entries(map_agg(id, value))[1][2] > '5' FROM t",
+                "SELECT array_max(map_values(transform_keys(map_agg(id, value), (k, v) -> k + 1))) FROM t",
+                "SELECT array_max(map_keys(map_from_entries(array_agg((value, id))))) FROM t",
                 "SELECT map_filter(map_agg(id, value), (k, v) -> v > '5') FROM t",
                 "SELECT array_max(slice(ARRAY[value] || ARRAY[value], 1, 2)) FROM t",
                 "SELECT value FROM t GROUP BY ROLLUP (value) ORDER BY 1",
@@ -205,6 +210,10 @@ class TextOrderTest {
                 "SELECT array_max(transform(array_agg((value, 'a')), x -> x[2])) FROM t",
                 "SELECT map_filter(map_agg('a', value), (k, v) -> k > '5') FROM t",
                 "SELECT max(reverse(value)) FROM t",
+                "SELECT array_max(map_values(map_agg(value, 'a'))) FROM t",
+                "SELECT map_agg(value, 'a')['7,25'] > '5' FROM t",
+                "SELECT max(v) FROM (SELECT map_agg(value, 'a') m FROM t), UNNEST(m) u(k, v)",
+                "SELECT map_entries(map_agg('a', value))[1][1] > '5' FROM t",
                 "SELECT max(f) FROM t MATCH_RECOGNIZE (MEASURES max(id) AS f, last(value) AS v PATTERN (a+) DEFINE a AS value <> '')",
                 "SELECT max(label) FROM t MATCH_RECOGNIZE (MEASURES classifier() AS label ALL ROWS PER MATCH PATTERN (a) DEFINE a AS true)"
             })
