@@ -6,6 +6,7 @@
 - **Cause:** `TextOrderChecker` did not follow a value into or out of a lambda, to which `MATCH_RECOGNIZE` is lowered, nor through most array and map functions.
 - **Fix:** It binds the parameters of the lambdas of array, map and pattern functions, and knows the functions that keep elements, keys or values.
 - **Failed attempts:** None.
-- **Limits:** The result of any other function, such as `reduce_agg`, is ordinary text. So are the keys of a map that is a value of another map.
+- **Still open:** The result of any other function is ordinary text. So are the keys of a map that is a value of another map,
+  and a value that `INSERT` or `MERGE` stores in a declared `varchar`. No fix was tried. `TextOrderTest.refusesTheOrderOfTheKeysOfANestedMap` is expected to fail.
 - **Cost:** Only plans that read such a column pay; that was not timed.
 - **Test:** `TextOrderTest.refusesEachUseOfTheOrder` and `ordersOtherValuesInLambdasAndPatterns`.

@@ -185,6 +185,7 @@ class TextOrderTest {
                 "SELECT any_match(array_agg(value), x -> x > '5') FROM t",
                 "SELECT reduce(array_agg(value), CAST('' AS varchar), (a, b) -> greatest(a, b), a -> a) FROM t",
                 "SELECT reduce(array_agg(value), CAST('' AS varchar), (a, b) -> b, a -> a) > '5' FROM t",
+                "SELECT reduce_agg(value, CAST('' AS varchar), (a, b) -> greatest(a, b), (a, b) -> greatest(a, b)) FROM t",
                 "SELECT map_agg(id, value)[1] > '5' FROM t",
                 "SELECT array_max(map_keys(histogram(value))) FROM t",
                 "SELECT max(k) FROM (SELECT map_agg(value, id) m FROM t), UNNEST(m) u(k, v)",
@@ -222,16 +223,13 @@ class TextOrderTest {
         assertThat(executeQuery(sql)).hasSize(1);
     }
 
-    @ParameterizedTest
+    @Test
     @ExpectedFailure("pattern-and-lambda-compare-numbers-as-text")
-    @ValueSource(
-            strings = {
-                "SELECT array_max(map_keys(map_agg(value, id))) FROM t",
-                "SELECT map_entries(map_agg(id, value))[1][2] > '5' FROM t"
-            })
-    void refusesTheOrderOfAMapKeyOrEntry(String sql) throws IOException {
+    void refusesTheOrderOfTheKeysOfANestedMap() throws IOException {
         writeValues("7,25~1250,5");
-        assertThatThrownBy(() -> executeQuery(sql)).hasMessageContaining("Cannot order or compare column value");
+        assertThatThrownBy(() ->
+                        executeQuery("SELECT array_max(map_keys(map_agg(id, map(ARRAY[value], ARRAY[id]))[1])) FROM t"))
+                .hasMessageContaining("Cannot order or compare column value");
     }
 
     private void writeNestedDates() throws IOException {
