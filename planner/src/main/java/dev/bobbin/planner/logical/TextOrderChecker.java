@@ -25,6 +25,7 @@ import dev.bobbin.spi.ColumnPart;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableDescription;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -90,6 +91,7 @@ public final class TextOrderChecker {
             "array_intersect",
             "array_last",
             "array_remove",
+            "array_sort",
             "filter",
             "map_filter",
             "shuffle",
@@ -116,8 +118,11 @@ public final class TextOrderChecker {
             "zip_with",
             PatternFunctions.MATCH);
 
-    /** In a path, this leads to the keys of a map. Its values, like the elements of an array, need no step. */
+    /** In a path, this leads to the keys of a map. */
     private static final int KEY_STEP = -1;
+
+    /** This leads to the values of a map, if the next step is one in an inner map. Otherwise they need no step, like the elements of an array. */
+    private static final int VALUE_STEP = -2;
 
     private static final String ORDER_TEMPLATE = "Cannot order or compare %s";
 
@@ -241,7 +246,7 @@ public final class TextOrderChecker {
         }
         Expression.Call call = unwrapPatternAggregate(original);
         List<Expression> arguments = call.arguments();
-        if (COMPARING_FUNCTIONS.contains(call.name())) {
+        if (COMPARING_FUNCTIONS.contains(call.name()) && !(arguments.getLast() instanceof Expression.Lambda)) {
             requireOrder(arguments, scope, ORDER_TEMPLATE);
         } else if (SELECTING_FUNCTIONS.contains(call.name())) {
             requireOrder(arguments.subList(1, 2), scope, ORDER_TEMPLATE);
@@ -276,6 +281,7 @@ public final class TextOrderChecker {
         return switch (call.name()) {
             case "transform", "filter", "all_match", "any_match", "none_match", "array_first" ->
                 List.of(argument.apply(0));
+            case "array_sort" -> Collections.nCopies(2, argument.apply(0));
             case "zip_with" -> List.of(argument.apply(0), argument.apply(1));
             case "map_filter", "transform_keys", "transform_values" -> {
                 List<Hazard> map = argument.apply(0);
@@ -376,9 +382,9 @@ public final class TextOrderChecker {
             List<List<Hazard>> parameters = listParameterHazards(call, arguments.size() - 1, scope);
             List<Hazard> results = findResultHazards(arguments.getLast(), parameters, scope);
             return switch (name) {
-                case "transform_keys" -> Columns.concat(addStep(results, KEY_STEP), parameters.get(1));
+                case "transform_keys" -> Columns.concat(addStep(results, KEY_STEP), addValueStep(parameters.get(1)));
                 case "transform_values", "map_zip_with" ->
-                    Columns.concat(addStep(parameters.getFirst(), KEY_STEP), results);
+                    Columns.concat(addStep(parameters.getFirst(), KEY_STEP), addValueStep(results));
                 default -> results;
             };
         }
@@ -393,7 +399,7 @@ public final class TextOrderChecker {
         }
         if (name.equals("map_from_entries") || name.equals("multimap_from_entries")) {
             List<Hazard> entries = findHazards(arguments.getFirst(), scope);
-            return Columns.concat(addStep(selectField(entries, 0), KEY_STEP), selectField(entries, 1));
+            return Columns.concat(addStep(selectField(entries, 0), KEY_STEP), addValueStep(selectField(entries, 1)));
         }
         List<Hazard> hazards = new ArrayList<>();
         for (int index = 0; index < arguments.size(); index++) {
@@ -401,6 +407,8 @@ public final class TextOrderChecker {
                 hazards.addAll(addStep(findHazards(arguments.get(index), scope), index));
             } else if (index == 0 && MAP_CONSTRUCTORS.contains(name)) {
                 hazards.addAll(addStep(findHazards(arguments.getFirst(), scope), KEY_STEP));
+            } else if (index == 1 && MAP_CONSTRUCTORS.contains(name)) {
+                hazards.addAll(addValueStep(findHazards(arguments.get(1), scope)));
             } else if (passesArgument(call, index)) {
                 hazards.addAll(findHazards(arguments.get(index), scope));
             }
@@ -411,7 +419,6 @@ public final class TextOrderChecker {
     private static boolean passesArgument(Expression.Call call, int index) {
         return PASSING_FUNCTIONS.contains(call.name())
                 || (index == 0 && LOOKUPS.contains(call.name()))
-                || (index == 1 && MAP_CONSTRUCTORS.contains(call.name()))
                 || (call.type() instanceof ArrayType && ARRAY_OR_TEXT_FUNCTIONS.contains(call.name()));
     }
 
@@ -421,10 +428,26 @@ public final class TextOrderChecker {
                 .toList();
     }
 
+    private static List<Hazard> addValueStep(List<Hazard> valueHazards) {
+        return Columns.concat(
+                valueHazards.stream()
+                        .filter(hazard -> !startsWithMapStep(hazard))
+                        .toList(),
+                addStep(
+                        valueHazards.stream()
+                                .filter(TextOrderChecker::startsWithMapStep)
+                                .toList(),
+                        VALUE_STEP));
+    }
+
     private static List<Hazard> selectValues(List<Hazard> mapHazards) {
-        return mapHazards.stream()
-                .filter(hazard -> hazard.path().isEmpty() || hazard.path().getFirst() != KEY_STEP)
-                .toList();
+        return Columns.concat(
+                mapHazards.stream().filter(hazard -> !startsWithMapStep(hazard)).toList(),
+                selectField(mapHazards, VALUE_STEP));
+    }
+
+    private static boolean startsWithMapStep(Hazard hazard) {
+        return !hazard.path().isEmpty() && hazard.path().getFirst() < 0;
     }
 
     private static List<Hazard> selectField(List<Hazard> rowHazards, long field) {

@@ -6,6 +6,7 @@ import dev.bobbin.gateway.api.PendingCancellations;
 import dev.bobbin.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
@@ -22,6 +23,29 @@ class GatewayStopTest {
 
     @TempDir
     private Path directory;
+
+    /** Nobody would deliver the cancel until the restart, and a detached write could commit meanwhile. */
+    @Test
+    void theHeldCancelOfAWriteReachesALeaderThatReturnsDuringTheStop() throws InterruptedException {
+        try (ScriptedDeployment deployment = new ScriptedDeployment(
+                directory, 1, Map.of("gateway.hold-time", "8s", "gateway.drain-timeout", "60s"))) {
+            RawClient client = deployment.startReadyGateway("gateway");
+            ScriptedCluster cluster = deployment.clusters.getFirst();
+            JsonNode running = client.poll(client.post("INSERT"));
+            cluster.setLeader(ScriptedCluster.NO_LEADER);
+            CompletableFuture<Integer> status =
+                    sendInBackground(() -> client.getStatus("DELETE", RawClient.getNextPath(running)));
+            Await.until(() -> Files.exists(directory.resolve("gateway").resolve(PendingCancellations.FILE_NAME)));
+
+            Thread stopper = Thread.startVirtualThread(() -> deployment.stopGateway("gateway"));
+            Thread.sleep(Duration.ofSeconds(7));
+            cluster.setLeader(1);
+            stopper.join();
+
+            assertThat(status.join()).isEqualTo(204);
+            assertThat(deployment.getQuery(running).end).isDone();
+        }
+    }
 
     /** The cancel is held for 24 s. That of a write must stay held, since a detached one could commit before the restart. */
     @Test

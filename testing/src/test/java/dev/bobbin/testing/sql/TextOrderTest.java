@@ -187,6 +187,9 @@ class TextOrderTest {
                 "SELECT reduce(array_agg(value), CAST('' AS varchar), (a, b) -> b, a -> a) > '5' FROM t",
                 "SELECT reduce_agg(value, CAST('' AS varchar), (a, b) -> greatest(a, b), (a, b) -> greatest(a, b)) FROM t",
                 "SELECT map_agg(id, value)[1] > '5' FROM t",
+                "SELECT array_max(map_keys(map_agg(id, map(ARRAY[value], ARRAY[id]))[1])) FROM t",
+                "SELECT array_sort(array_agg(value), (a, b) -> IF(a < b, -1, 1)) FROM t",
+                "SELECT array_max(array_sort(array_agg(value), (a, b) -> 0)) FROM t",
                 "SELECT array_max(map_keys(histogram(value))) FROM t",
                 "SELECT max(k) FROM (SELECT map_agg(value, id) m FROM t), UNNEST(m) u(k, v)",
                 "SELECT map_entries(map_agg(id, value))[1][2] > '5' FROM t",
@@ -211,6 +214,9 @@ class TextOrderTest {
                 "SELECT array_max(transform(array_agg((value, 'a')), x -> x[2])) FROM t",
                 "SELECT map_filter(map_agg('a', value), (k, v) -> k > '5') FROM t",
                 "SELECT max(reverse(value)) FROM t",
+                "SELECT array_max(map_keys(map_agg('a', map(ARRAY[value], ARRAY[id])))) FROM t",
+                "SELECT array_sort(array_agg(value), (a, b) -> IF(length(a) < length(b), -1, 1)) FROM t",
+                "SELECT array_sort(map_entries(histogram(value)), (a, b) -> IF(a[2] < b[2], -1, 1)) FROM t",
                 "SELECT array_max(map_values(map_agg(value, 'a'))) FROM t",
                 "SELECT map_agg(value, 'a')['7,25'] > '5' FROM t",
                 "SELECT max(v) FROM (SELECT map_agg(value, 'a') m FROM t), UNNEST(m) u(k, v)",
@@ -221,15 +227,6 @@ class TextOrderTest {
     void ordersOtherValuesInLambdasAndPatterns(String sql) throws IOException {
         writeValues("7,25~1250,5");
         assertThat(executeQuery(sql)).hasSize(1);
-    }
-
-    @Test
-    @ExpectedFailure("pattern-and-lambda-compare-numbers-as-text")
-    void refusesTheOrderOfTheKeysOfANestedMap() throws IOException {
-        writeValues("7,25~1250,5");
-        assertThatThrownBy(() ->
-                        executeQuery("SELECT array_max(map_keys(map_agg(id, map(ARRAY[value], ARRAY[id]))[1])) FROM t"))
-                .hasMessageContaining("Cannot order or compare column value");
     }
 
     private void writeNestedDates() throws IOException {
