@@ -6,4 +6,4 @@
 - **Fix:** The attempt is undone, so a stopping gateway holds a cancel for the whole 24 s.
 - **Failed attempts:** None.
 - **Cost:** The restart delays new requests as before.
-- **Test:** None in the build, since it would have to sleep through the removed limit. The tester's script passes on real processes.
+- **Test:** `GatewayStopTest.theHeldCancelOfAWriteReachesALeaderThatReturnsDuringTheStop`.
