@@ -38,7 +38,7 @@ final class LocalNotations {
 
     /** Codes, IP addresses and telephone numbers that {@link #NUMBER} matches too. */
     private static final Pattern CODE = Pattern.compile(
-            "[A-Z]{3}-?\\d++|kr\\d++|\\d{1,3}(?:\\.[12]\\d\\d){3}|(?:\\+\\d{1,3}|\\d{3})(?: \\d{3}){2}|\\+\\d{1,3}(?: \\d{3}){3,4}");
+            "[A-Z]{3}-?\\d++|kr\\d++|\\d{1,3}(?:\\.[12]\\d\\d){3}|\\d{3}(?: \\d{3}){2}|\\+\\d{1,3}(?: \\d{3}){3,4}");
 
     private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)(?:day|sday|nesday|rsday|urday)?\\.?,? )?";
     private static final String DAY = "(?:0?[1-9]|[12]\\d|3[01])";

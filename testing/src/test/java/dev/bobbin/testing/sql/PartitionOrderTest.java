@@ -50,6 +50,8 @@ class PartitionOrderTest {
         "9.0~10.0~12.0, numbers, 9.0",
         "7.5~9~12, numbers, 9",
         "9~10~null, markers, null",
+        "31.12.23~01.01.24, dates, 31.12.23",
+        "950.000.000~1.200.000.000, separators, 950.000.000",
         "31.12.2023~19.04.2024, dates, 31.12.2023"
     })
     void refusesTheOrderUntilTheKeyIsDeclared(String values, String cause, String maximum) throws IOException {

@@ -109,6 +109,7 @@ class TextOrderTest {
             9,1~10,25~,5 | decimal commas
             +5~+10~-9~0 | plus sign
             9~-0~10 | -0
+            +9 500 000~+12 500 000 | separators
             9400111202555842748~10002024010112345648 | beyond a bigint
             +1 250 000~-950 | separators
             9~18446744073709551615~25 | beyond a bigint
