@@ -11,3 +11,4 @@
   large page, and must request that of a small page in a large object. It fails without the size check. `LargeResultIT` keeps the download.
 - **Second reader:** An independent tester rated it stricter. It could miss a wrong size comparison if the request for the sizes takes over 3 s.
 - **Cost:** None in the product.
+- **Test:** `OversizedSegmentTest.gatewayRequestsOnlySmallBlocks`.
