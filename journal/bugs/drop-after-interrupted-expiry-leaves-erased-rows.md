@@ -7,4 +7,4 @@
   `ChangeGarbage.completeExpiry` discards the warning that it is gone. The drop covers only the last version's files, unless Bobbin chose the directory.
 - **Fix:** None, and none was tried. Completing the intents before a drop is the likely one.
 - **Cost:** None.
-- **Test:** `ExpiryGarbageTest.aPurgeAfterADropDeletesTheGarbageOfAnExpiryWithoutARecord` is expected to fail.
+- **Test:** `DroppedTableExpiryTest.aPurgeAfterADropDeletesTheGarbageOfAnExpiryWithoutARecord` is expected to fail.

@@ -7,8 +7,6 @@ import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.write.CommitResult;
-import dev.bobbin.spi.write.SaveMode;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,33 +67,6 @@ class ExpiryGarbageTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
         first.purgeGarbage("t");
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
-    }
-
-    @Test
-    void aPurgeAfterADropDeletesTheGarbageOfAnExpiryInAnExplicitLocation() throws IOException {
-        assertThat(eraseTableInExplicitLocation(second)).isEmpty();
-    }
-
-    @Test
-    @ExpectedFailure("drop-after-interrupted-expiry-leaves-erased-rows")
-    void aPurgeAfterADropDeletesTheGarbageOfAnExpiryWithoutARecord() throws IOException {
-        Lakehouse lost = connectWithFailures("createFile.*\\.garbage.", "write", new IOException("outage"));
-        assertThat(eraseTableInExplicitLocation(lost)).isEmpty();
-    }
-
-    /** Returns the data files that remain after an expiry by {@code expiringCluster}, a drop and a purge. */
-    private List<Path> eraseTableInExplicitLocation(Lakehouse expiringCluster) throws IOException {
-        Path location = warehouse.resolve("s/explicit");
-        first.execute(first.prepareCreate(
-                "u",
-                Lakehouse.defineTable(DEFINITION.columns(), null, List.of(), null, null, location.toString()),
-                SaveMode.FAIL,
-                createRows(0, 4)));
-        first.execute(first.prepareDelete("u", Expression.TRUE));
-        var _ = expiringCluster.commit(prepareFullExpiry("u"), LEADER);
-        first.execute(first.prepareDrop("u"));
-        first.purgeGarbage("u");
-        return Lakehouse.listFiles(location, ".parquet");
     }
 
     private List<Path> listIntents() throws IOException {
