@@ -16,19 +16,19 @@ public enum Format {
     /** Frames, the handshake, and the way {@link RecordCodec} encodes any record. */
     RPC(3),
     /** Log entries, snapshots, and the messages between coordinators. */
-    LOG(6),
+    LOG(7),
     /** Plans, splits and the other records that log entries and messages carry as bytes. */
-    PLAN(6),
-    WORKER_CONTROL(6),
+    PLAN(7),
+    WORKER_CONTROL(7),
     SPOOL_CONTROL(5),
     SPOOL_DATA(3),
     /** The files of a spool node. */
     SPOOL_STORAGE(4),
     PARTITION_HASH(3),
-    BLOCK_ENCODING(3),
+    BLOCK_ENCODING(4),
     AGGREGATE_STATE(5),
     /** The stages of a query, and the values, order and blocks of each task's output, which a retry on another build must reproduce. */
-    OPERATOR_OUTPUT(2);
+    OPERATOR_OUTPUT(3);
 
     private final int version;
 
