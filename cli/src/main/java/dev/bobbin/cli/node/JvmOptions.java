@@ -72,6 +72,7 @@ public final class JvmOptions {
     private static List<String> create(Role role, Configuration configuration, List<String> furtherOptions) {
         List<String> options = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
+                "--add-modules=jdk.incubator.vector",
                 "--add-opens=java.base/java.io=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:-OmitStackTraceInFastThrow",
