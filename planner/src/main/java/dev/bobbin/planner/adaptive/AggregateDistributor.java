@@ -74,7 +74,7 @@ record AggregateDistributor(Distributor distributor, StepBuilder step) {
         return step.addHashStage(
                 rows,
                 choosePartitionKeys(aggregate).stream().map(keyColumns::get).toList(),
-                step.getShapes().getAggregatePartitionBits(rows.estimate(), aggregate.estimatedRowCount()),
+                step.getPartitionCounts().getAggregatePartitionBits(rows.estimate(), aggregate.estimatedRowCount()),
                 false);
     }
 

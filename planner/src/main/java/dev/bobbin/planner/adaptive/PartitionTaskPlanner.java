@@ -86,7 +86,8 @@ final class PartitionTaskPlanner {
 
     /** Returns the tasks in the order of their partitions. */
     List<TaskInputs> planTasks(TaskWaves waves) {
-        boolean hasTooFewPartitions = partitionSizes.length < StageShapes.MIN_PARTITIONS_PER_THREAD * waves.waveSize();
+        boolean hasTooFewPartitions =
+                partitionSizes.length < PartitionCounts.MIN_PARTITIONS_PER_THREAD * waves.waveSize();
         List<TaskInputs> tasks = new ArrayList<>();
         for (Range range : assignPartitions(waves)) {
             long largestBytes = Arrays.stream(partitionSizes, range.start(), range.end())

@@ -103,7 +103,11 @@ record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
                 .toList();
         int sampleId = step.share((Pipeline) distributor.distribute(new Values(types, bounds), List.of()));
         List<PlanNode> windows = divideIntoRanges(
-                window, rows, sampleId, bounds.size(), 1 << step.getShapes().getPartitionBits(rows.estimate()));
+                window,
+                rows,
+                sampleId,
+                bounds.size(),
+                1 << step.getPartitionCounts().getPartitionBits(rows.estimate()));
         return Optional.of(new Deferred(new Union(windows), Partitioning.of(window.partitionKeys(), false, false)));
     }
 
@@ -123,7 +127,7 @@ record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
     private List<PlanNode> divideIntoRanges(Window window, Pipeline rows, int sampleId) {
         int rangeCount = WindowDistributor.hasSmallRankLimit(window)
                 ? RANK_LIMITED_RANGE_COUNT
-                : step.getShapes().getWindowRangeCount(rows.estimate());
+                : step.getPartitionCounts().getWindowRangeCount(rows.estimate());
         return divideIntoRanges(
                 window.withoutHotPartitions(),
                 rows,
@@ -175,7 +179,7 @@ record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
         if (node.summaries() instanceof RangeSummaries summaries) {
             Pipeline ranges = readRanges(node);
             Estimate rows = ranges.estimate();
-            double rangeCount = step.getShapes().getWindowRangeCount(rows);
+            double rangeCount = step.getPartitionCounts().getWindowRangeCount(rows);
             Estimate estimate = Estimate.ofRows(rangeCount, rows.rowSize().applyNode(summaries))
                     .withWork(rows.work());
             Pipeline summarized =

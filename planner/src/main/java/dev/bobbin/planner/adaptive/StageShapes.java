@@ -2,36 +2,20 @@ package dev.bobbin.planner.adaptive;
 
 import com.google.common.primitives.Doubles;
 import dev.bobbin.plan.stage.PlanningLimits;
-import java.util.stream.Stream;
 
 /**
- * Chooses the tasks and the output partitions of a stage together. A block is what one task writes for one partition, so
- * their product decides the sizes of frames, spool reads and indexes. {@code journal/stage-shapes.md} has the measurements.
+ * Chooses the tasks of a stage. A block is what one task writes for one partition, so the product of both counts
+ * decides the sizes of frames, spool reads and indexes. {@code journal/stage-shapes.md} has the measurements.
  */
 record StageShapes(PlanningLimits limits, StageSettings settings) {
-    private static final int MAX_PARTITION_BITS = 14;
-    private static final int MIN_PARTITION_COUNT = 64;
-    static final int MIN_PARTITIONS_PER_THREAD = 2;
-    private static final int PARTITIONS_PER_THREAD = 4;
-    private static final double TARGET_PARTITION_ROW_COUNT = 30_000;
-
-    /** The part of a task's memory for the decoded rows of one partition. The rest is for hash tables and the output. */
-    private static final double PARTITION_MEMORY_FRACTION = 0.75;
-
     /** The part of a task's memory for its saved input, which grows when it is decoded. */
     private static final double SAVED_INPUT_MEMORY_FRACTION = 0.25;
 
-    /** The part of a task's memory in which it buffers its output. A full buffer becomes one frame for each partition. */
-    private static final double OUTPUT_BUFFER_FRACTION = 0.25;
-
-    private static final double MIN_FRAME_BYTES = 4 << 10;
+    static final double MIN_FRAME_BYTES = 4 << 10;
     private static final double TARGET_BLOCK_BYTES = 160 << 10;
 
     /** An exchange never has more blocks, unless the session sets its partition count. */
-    private static final long MAX_BLOCK_COUNT = 1 << 26;
-
-    /** Partitions that exceed their memory by this factor spill nearly all rows, so halving them again gains nothing. */
-    private static final double FULL_SPILL_FACTOR = 2;
+    static final long MAX_BLOCK_COUNT = 1 << 26;
 
     /** On a busy network, the slowest task of a wave takes up to this many times the median. */
     private static final int EQUAL_WAVE_COUNT = 4;
@@ -57,7 +41,7 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
     private static final int MIN_BUDGETED_WAVE_COUNT = 3;
 
     /** One more wave halves the last tasks. A stage always gets it if it then has at most this many blocks. */
-    private static final long MAX_EXTRA_WAVE_BLOCK_COUNT = MAX_BLOCK_COUNT / 2;
+    static final long MAX_EXTRA_WAVE_BLOCK_COUNT = MAX_BLOCK_COUNT / 2;
 
     private static final int MAX_WAVE_COUNT = 10;
 
@@ -71,13 +55,13 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
      * A long stage is planned so that this many times the threads can share it equally. A plan that followed the live workers instead would
      * let a fault change the result ({@code journal/machine-churn.md}).
      */
-    private static final int GROWTH_FACTOR = 4;
+    static final int GROWTH_FACTOR = 4;
 
     /** A stage with less work for each thread ends before a worker can start. */
     private static final double MIN_LONG_STAGE_THREAD_WORK = 20_000_000;
 
     /** A task of a long stage has at most one part in this many of a thread's share. It is a multiple of {@link #GROWTH_FACTOR}. */
-    private static final int LONG_EQUAL_WAVE_COUNT = 8;
+    static final int LONG_EQUAL_WAVE_COUNT = 8;
 
     /** About 30 s of one thread. */
     private static final double MAX_TASK_WORK = 100_000_000;
@@ -89,16 +73,10 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
     private static final double MIN_SMALL_BLOCK_THREAD_WORK = 8_000_000;
 
     /** Such a stage gets further waves only while its mean block has this size. */
-    private static final double MIN_SMALL_BLOCK_BYTES = 2 * MIN_FRAME_BYTES;
+    static final double MIN_SMALL_BLOCK_BYTES = 2 * MIN_FRAME_BYTES;
 
     /** It may have this many blocks of any size, as when it aggregates or filters nearly all rows. */
     private static final double NEGLIGIBLE_BLOCK_COUNT = 1 << 20;
-
-    /** After a wrong estimate, up to two to the power of this many tasks read each stored partition. */
-    private static final int MAX_GROUP_BITS = 3;
-
-    private static final int MAX_GROWTH_PARTITION_COUNT = 1024;
-    private static final double MIN_GROWTH_PARTITION_ROW_COUNT = 1_000_000;
 
     /** The work of one spool request, for the worker, the spool node and the network. */
     private static final long REQUEST_WORK = 1200;
@@ -173,8 +151,7 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
                 MAX_EXTRA_WAVE_BLOCK_COUNT / partitionCount / limits.width(),
                 MIN_BUDGETED_WAVE_COUNT,
                 MIN_BUDGETED_WAVE_COUNT + 1);
-        int waveCount = partitionCount <= PARTITIONS_PER_THREAD * limits.width()
-                        || partitionCount <= 1 << toPartitionBits(getGrowthPartitionCount(output.rowCount()))
+        int waveCount = new PartitionCounts(limits, settings).isForParallelism(partitionCount, output.rowCount())
                 ? MAX_WAVE_COUNT
                 : Math.clamp((long) (blockBudget / partitionCount / limits.width()), minWaveCount, MAX_WAVE_COUNT);
         return Math.max(
@@ -204,95 +181,5 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
     long getMaxPartitionBytes() {
         return Math.clamp(
                 (long) (limits.taskMemoryBytes() * SAVED_INPUT_MEMORY_FRACTION), 1, settings.maxTaskInputBytes());
-    }
-
-    /**
-     * Returns the base 2 logarithm of the partition count for {@code outputs}, of which one task reads the same partitions.
-     * Finer partitions can be merged later.
-     */
-    int getPartitionBits(Estimate... outputs) {
-        return getPartitionBits(
-                Stream.of(outputs).mapToDouble(Estimate::rowCount).sum(),
-                Stream.of(outputs)
-                        .mapToDouble(output -> output.getSize().getSizeBytes())
-                        .sum());
-    }
-
-    /**
-     * A task reads all {@code states} of its groups, but holds only one for each group. Where the partitions would leave the producers too few
-     * waves, part of the margin for a wrong {@code groupCount} comes from the consumers' larger memory limit instead.
-     */
-    int getAggregatePartitionBits(Estimate states, double groupCount) {
-        double sizeBytes = Math.min(states.rowCount(), CostModel.ESTIMATE_ERROR_FACTOR * groupCount)
-                * states.rowSize().getBytes();
-        double maxBytesForWaves = PARTITION_MEMORY_FRACTION
-                * limits.taskMemoryBytes()
-                * Long.highestOneBit(MAX_EXTRA_WAVE_BLOCK_COUNT / LONG_EQUAL_WAVE_COUNT / limits.width());
-        return getPartitionBits(
-                states.rowCount(),
-                Math.min(sizeBytes, Math.max(maxBytesForWaves, sizeBytes / PlanningLimits.MAX_TASK_MEMORY_FACTOR)));
-    }
-
-    private int getPartitionBits(double rowCount, double sizeBytes) {
-        if (settings.hashPartitionCount() > 0) {
-            return toPartitionBits(settings.hashPartitionCount());
-        }
-        double forParallelism = Math.clamp(
-                rowCount / TARGET_PARTITION_ROW_COUNT,
-                Math.min(MIN_PARTITION_COUNT, MIN_PARTITIONS_PER_THREAD * limits.width()),
-                Math.clamp(
-                        MIN_PARTITION_COUNT,
-                        MIN_PARTITIONS_PER_THREAD * limits.width(),
-                        PARTITIONS_PER_THREAD * limits.width()));
-        double forMemory = sizeBytes / (limits.taskMemoryBytes() * PARTITION_MEMORY_FRACTION);
-        double forFrames =
-                Long.highestOneBit((long) (limits.taskMemoryBytes() * OUTPUT_BUFFER_FRACTION / MIN_FRAME_BYTES));
-        double maxCount = Math.min(forFrames, 1 << MAX_PARTITION_BITS);
-        double forGrowth = Math.min(getGrowthPartitionCount(rowCount), maxCount);
-        return toPartitionBits(Doubles.max(
-                forParallelism,
-                forGrowth,
-                forMemory > FULL_SPILL_FACTOR * maxCount ? maxCount / 2 : Math.min(forMemory, maxCount)));
-    }
-
-    private double getGrowthPartitionCount(double rowCount) {
-        return Doubles.min(
-                (double) GROWTH_FACTOR * PARTITIONS_PER_THREAD * limits.width(),
-                rowCount / MIN_GROWTH_PARTITION_ROW_COUNT,
-                MAX_GROWTH_PARTITION_COUNT);
-    }
-
-    /** Reduces {@code partitionBits} for a stage whose input forces more tasks on it than the block budget allows. */
-    int limitPartitionBits(int partitionBits, int taskCount) {
-        return settings.hashPartitionCount() > 0
-                ? partitionBits
-                : Math.min(partitionBits, toPartitionBits((double) Long.highestOneBit(MAX_BLOCK_COUNT / taskCount)));
-    }
-
-    /**
-     * Returns the base 2 logarithm of the number of adjacent partitions that are stored as one, because the session's partition count would
-     * make their blocks small. {@link PartitionTaskPlanner} separates them again if they exceed a task's size.
-     */
-    int getGroupBits(Estimate output, int partitionBits, int taskCount) {
-        if (settings.hashPartitionCount() == 0) {
-            return 0;
-        }
-        double savedBytes = CostModel.estimateSavedBytes(output);
-        int storedBits = toPartitionBits(Doubles.max(
-                MIN_PARTITION_COUNT,
-                2.0 * PARTITIONS_PER_THREAD * limits.width(),
-                savedBytes / taskCount / MIN_SMALL_BLOCK_BYTES,
-                savedBytes / getMaxPartitionBytes()));
-        return Math.clamp((long) partitionBits - storedBits, 0, MAX_GROUP_BITS);
-    }
-
-    private static int toPartitionBits(double partitionCount) {
-        return Math.clamp(
-                Long.SIZE - Long.numberOfLeadingZeros((long) Math.ceil(partitionCount) - 1), 1, MAX_PARTITION_BITS);
-    }
-
-    /** Returns the number of ranges for hot window partitions. A task has several, because it also sorts their neighbors. */
-    int getWindowRangeCount(Estimate rows) {
-        return 1 << Math.min(getPartitionBits(rows), MAX_PARTITION_BITS - 1);
     }
 }

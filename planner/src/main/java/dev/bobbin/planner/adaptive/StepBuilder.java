@@ -49,6 +49,7 @@ final class StepBuilder {
     private final List<PartitionRange> partitionRanges;
     private final CostModel costs;
     private final StageShapes shapes;
+    private final PartitionCounts partitionCounts;
     private final StageSizes sizes;
     private final TaskPlanner taskPlanner;
     private final List<ScanRange> scans;
@@ -67,6 +68,7 @@ final class StepBuilder {
         costs = new CostModel(inputs.limits(), inputs.settings(), plan.overflowCount());
         sizes = new StageSizes(plan.stages(), savedStages);
         shapes = new StageShapes(inputs.limits(), inputs.settings());
+        partitionCounts = new PartitionCounts(inputs.limits(), inputs.settings());
         taskPlanner = new TaskPlanner(shapes, sizes);
         scans = new ArrayList<>(plan.scans());
         partitionRanges = new ArrayList<>(plan.partitionRanges());
@@ -77,8 +79,8 @@ final class StepBuilder {
         return costs;
     }
 
-    StageShapes getShapes() {
-        return shapes;
+    PartitionCounts getPartitionCounts() {
+        return partitionCounts;
     }
 
     /** Returns the partitions of the pipeline's inputs that exceed the shares of {@code maxShareCount} threads. */
@@ -183,7 +185,7 @@ final class StepBuilder {
     }
 
     ExchangeRead addHashStage(Pipeline pipeline, List<Integer> keys, boolean spreadNulls) {
-        return addHashStage(pipeline, keys, shapes.getPartitionBits(pipeline.estimate()), spreadNulls);
+        return addHashStage(pipeline, keys, partitionCounts.getPartitionBits(pipeline.estimate()), spreadNulls);
     }
 
     /** Records that {@code pipeline} returns exactly the rows of {@code subtree}, a node of the remaining plan. */
@@ -223,11 +225,12 @@ final class StepBuilder {
                 taskCount -> {
                     int sampleRowCount = sampleSizeByTaskCount.applyAsInt(taskCount);
                     // The readers of a sampled stage select stored partitions, which they cannot divide.
-                    int groupBits =
-                            sampleRowCount > 0 ? 0 : shapes.getGroupBits(pipeline.estimate(), partitionBits, taskCount);
+                    int groupBits = sampleRowCount > 0
+                            ? 0
+                            : partitionCounts.getGroupBits(pipeline.estimate(), partitionBits, taskCount);
                     return new StageOutput.Hash(
                             keys,
-                            shapes.limitPartitionBits(partitionBits, taskCount) - groupBits,
+                            partitionCounts.limitPartitionBits(partitionBits, taskCount) - groupBits,
                             spreadNulls,
                             sampleRowCount);
                 },
@@ -246,13 +249,14 @@ final class StepBuilder {
 
     /** Adds a stage that keeps the rows of equal {@code keys} together, and also saves a sample of each partition. */
     ExchangeRead addSampledHashStage(Pipeline pipeline, List<Integer> keys) {
-        return getOrAddHashStage(pipeline, keys, shapes.getPartitionBits(pipeline.estimate()), false, true);
+        return getOrAddHashStage(pipeline, keys, partitionCounts.getPartitionBits(pipeline.estimate()), false, true);
     }
 
     private int getTaskSampleRowCount(Pipeline pipeline, int taskCount) {
         int maxRowCount = getMaxSampleRowCount(pipeline.estimate().rowSize());
         int sampleRowCount = Math.min(
-                MAX_SAMPLE_ROW_COUNT, SAMPLE_ROWS_PER_PARTITION << shapes.getPartitionBits(pipeline.estimate()));
+                MAX_SAMPLE_ROW_COUNT,
+                SAMPLE_ROWS_PER_PARTITION << partitionCounts.getPartitionBits(pipeline.estimate()));
         return Math.clamp(maxRowCount / taskCount, 1, Math.max(MIN_TASK_SAMPLE_ROW_COUNT, sampleRowCount / taskCount));
     }
 
@@ -287,7 +291,9 @@ final class StepBuilder {
         return addStage(
                 rows,
                 new StageOutput.Range(
-                        keys, 1 << shapes.getPartitionBits(rows.estimate()), shareSample(sampled, List.of(0))));
+                        keys,
+                        1 << partitionCounts.getPartitionBits(rows.estimate()),
+                        shareSample(sampled, List.of(0))));
     }
 
     /** Adds a stage whose output one task reads, in task order. */

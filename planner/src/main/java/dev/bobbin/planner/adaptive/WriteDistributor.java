@@ -60,7 +60,8 @@ record WriteDistributor(Distributor distributor, StepBuilder step, TableWrite wr
                 && fillsFiles(estimateSizeBytes(input), tasks)) {
             return addWriter(input, input.root(), tasks);
         }
-        int partitionBits = Math.max(MIN_PARTITION_BITS, step.getShapes().getPartitionBits(input.estimate()));
+        int partitionBits =
+                Math.max(MIN_PARTITION_BITS, step.getPartitionCounts().getPartitionBits(input.estimate()));
         return new Deferred(write.withInput(
                 step.addStage(input, new StageOutput.Hash(write.partitionColumns(), partitionBits, false, 0))));
     }
