@@ -371,6 +371,10 @@ public final class ClusterState {
                         .ifPresent(query -> adoptCheckpoint(query, adopted.failedQueryId(), epochMillis, effects));
                 adopted.absentObjectIds().forEach(objectId -> updateWinner(objectId, transitions::markAbsent));
             }
+            case LogRecord.ResumeAnswered answered ->
+                findQuery(answered.queryId())
+                        .filter(query -> !query.hasEnded())
+                        .ifPresent(query -> answerResume(query, answered, epochMillis, effects));
             case CheckpointReleased released ->
                 findQuery(released.queryId()).ifPresent(query -> query.releaseCheckpoint(released.reason(), effects));
             case QueryFinished finished ->
@@ -440,6 +444,24 @@ public final class ClusterState {
             query.adoptCheckpoint(failed, epochMillis, effects);
             indexAdopter(query);
         }
+    }
+
+    private void answerResume(Query query, LogRecord.ResumeAnswered answered, long epochMillis, EntryEffects effects) {
+        Query failed = queries.get(answered.failedQueryId());
+        if (failed != null && !failed.hasCheckpoint()) {
+            query.fail(failed.describeMissingCheckpoint(), epochMillis, effects);
+            return;
+        }
+        if (failed != null) {
+            failed.releaseCheckpoint("it was resumed as query " + query.getId(), effects);
+        }
+        query.end(
+                new Outcome(
+                        epochMillis,
+                        answered.answer().result(),
+                        answered.answer().pages(),
+                        null),
+                effects);
     }
 
     private void indexAdopter(Query query) {

@@ -141,6 +141,9 @@ public sealed interface LogRecord {
     record CheckpointAdopted(QueryId queryId, QueryId failedQueryId, List<AttemptId> absentObjectIds)
             implements QueryRecord {}
 
+    /** Ends a resume whose write another statement has committed under its key. It uses up the checkpoint of {@code failedQueryId}, or fails without one. */
+    record ResumeAnswered(QueryId queryId, QueryId failedQueryId, QueryFinished answer) implements QueryRecord {}
+
     /** Frees the stages and the written files that a failed query has kept. */
     record CheckpointReleased(QueryId queryId, String reason) implements QueryRecord {}
 

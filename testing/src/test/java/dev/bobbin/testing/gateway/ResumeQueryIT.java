@@ -102,6 +102,7 @@ class ResumeQueryIT {
         execute(sql, key);
 
         assertThat(execute(formatCall(failedId))).isEqualTo(500);
+        assertThatThrownBy(() -> execute(formatCall(failedId))).hasMessageContaining("it was resumed as query");
         assertThat(cluster.query("SELECT count(*) FROM iceberg.s.keyed")).containsExactly(List.of(500L));
     }
 

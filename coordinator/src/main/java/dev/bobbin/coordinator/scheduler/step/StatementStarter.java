@@ -127,7 +127,16 @@ public final class StatementStarter {
                         run.getState().getRegistration(),
                         failed.getOrigin(),
                         Objects.requireNonNull(failed.getAdmission())),
-                answer -> onPlanned(run, () -> prepareAction(run, answer.isPresent() ? answer.get() : resume)),
+                answer -> onPlanned(
+                        run,
+                        () -> answer.isEmpty()
+                                ? prepareAction(run, resume)
+                                : () -> finishWith(
+                                        run,
+                                        new LogRecord.ResumeAnswered(
+                                                run.getId(),
+                                                resume.failedQueryId(),
+                                                answer.get().finished()))),
                 failure -> onPlanningFailed(run, failure));
     }
 
