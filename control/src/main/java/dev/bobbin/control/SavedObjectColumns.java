@@ -1,5 +1,7 @@
 package dev.bobbin.control;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.bobbin.core.codec.PackedLongs;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
@@ -8,6 +10,8 @@ import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,10 +97,18 @@ public record SavedObjectColumns(
         return objects;
     }
 
-    /** Returns a copy of a stage's winners, in which each of these objects replaces that of its task. */
+    /** Returns a copy of a stage's winners, which are in task order, in which each of these objects replaces that of its task. */
     public List<SavedObject> replaceIn(List<SavedObject> winners) {
         List<SavedObject> updated = new ArrayList<>(winners);
-        toList().forEach(object -> updated.set(object.attemptId().taskId().taskIndex(), object));
+        for (SavedObject object : toList()) {
+            int index = Collections.binarySearch(
+                    winners,
+                    object,
+                    Comparator.comparingInt(
+                            winner -> winner.attemptId().taskId().taskIndex()));
+            checkArgument(index >= 0, "The task of %s has no winner", object.attemptId());
+            updated.set(index, object);
+        }
         return updated;
     }
 }

@@ -68,40 +68,33 @@ import java.util.function.Supplier;
 final class OperatorTree {
     /** What the operators above a node need from it. */
     private enum Demand {
-        /** All rows, in any reproducible order. */
         ALL_ROWS,
-        /** All rows, and those of an exchange in producer order. */
-        ORDERED_ROWS,
-        /** The first rows in producer order, without reading ahead. */
+        /** The first rows, without reading ahead. */
         FIRST_ROWS
     }
 
     private final TaskInputs inputs;
     private final TaskContext task;
     private final SharedInputs sharedInputs;
-    private final int rotation;
     private final int hashPartitionCount;
     private final LongConsumer scannedRowListener;
     private final List<MeasuredSource> operators = new ArrayList<>();
 
-    /** {@code rotation} applies to the exchange reads whose order does not matter. */
     OperatorTree(
             TaskInputs inputs,
             TaskContext task,
             SharedInputs sharedInputs,
-            int rotation,
             int hashPartitionCount,
             LongConsumer scannedRowListener) {
         this.inputs = inputs;
         this.task = task;
         this.sharedInputs = sharedInputs;
-        this.rotation = rotation;
         this.hashPartitionCount = hashPartitionCount;
         this.scannedRowListener = scannedRowListener;
     }
 
-    BatchSource openRoot(PlanNode root, boolean ordered) {
-        return open(root, 0, ordered ? Demand.ORDERED_ROWS : Demand.ALL_ROWS);
+    BatchSource openRoot(PlanNode root) {
+        return open(root, 0, Demand.ALL_ROWS);
     }
 
     List<OperatorStatistics> getStatistics() {
@@ -119,7 +112,7 @@ final class OperatorTree {
             case RuntimeFilter filter
             when filter.inverted() -> openInvertedFilter(filter, open(filter.input(), inputIndex, demand));
             case RuntimeFilter filter -> openRuntimeFilter(filter, nodeIndex, demand);
-            case ExchangeRead read -> openExchange(read, demand);
+            case ExchangeRead read -> openExchange(read);
             case SharedRead read ->
                 Sources.defer(() ->
                         Sources.split(sharedInputs.get(read.sharedInputId()).getRows(task)));
@@ -206,13 +199,13 @@ final class OperatorTree {
         };
     }
 
-    private BatchSource openExchange(ExchangeRead read, Demand demand) {
+    private BatchSource openExchange(ExchangeRead read) {
         ExchangeSlice slice = inputs.slices().get(read.inputId());
         if (slice == null) {
             return Sources.empty();
         }
         Function<ExchangeRead, BatchSource> opener =
-                decoded -> task.getEnvironment().openExchange(decoded, slice, demand == Demand.ALL_ROWS ? rotation : 0);
+                decoded -> task.getEnvironment().openExchange(decoded, slice);
         ExchangeSlice.HashFilter filter = slice.filter();
         return Sources.defer(() -> filter == null ? opener.apply(read) : HashFilteredRead.open(read, filter, opener));
     }
@@ -311,7 +304,7 @@ final class OperatorTree {
     }
 
     private BatchSource openJoin(Join join, int probeIndex, Demand demand, OperatorContext context) {
-        BatchSource probe = open(join.left(), probeIndex, demand == Demand.FIRST_ROWS ? demand : Demand.ALL_ROWS);
+        BatchSource probe = open(join.left(), probeIndex, demand);
         if (join.right() instanceof SharedRead read) {
             return HashJoin.openShared(
                     join, probe, () -> sharedInputs.get(read.sharedInputId()).getBuildSide(task), task);

@@ -39,8 +39,7 @@ public final class StageExecution implements AutoCloseable {
         sharedInputs = Suppliers.memoize(() -> new SharedInputs(
                 fragment,
                 sharedBytes::addAndGet,
-                (plan, inputs, piece, shared) ->
-                        new OperatorTree(inputs, piece, shared, 0, 1, _ -> {}).openRoot(plan, true)));
+                (plan, inputs, piece, shared) -> new OperatorTree(inputs, piece, shared, 1, _ -> {}).openRoot(plan)));
     }
 
     /** Returns the output of the fragment's root for one task. Only the thread of {@code environment} uses it. */
@@ -50,11 +49,9 @@ public final class StageExecution implements AutoCloseable {
                 inputs,
                 task,
                 getSharedInputs(),
-                environment.getTaskId().taskIndex(),
                 fragment.output() instanceof StageOutput.Hash hash ? 1 << hash.partitionBits() : 1,
                 createProgressReporter(inputs, environment));
-        BatchSource root = Sources.runAfter(
-                tree.openRoot(fragment.root(), fragment.output() instanceof StageOutput.Result), task::close);
+        BatchSource root = Sources.runAfter(tree.openRoot(fragment.root()), task::close);
         return new TaskOutput() {
             @Override
             public @Nullable Batch next() {

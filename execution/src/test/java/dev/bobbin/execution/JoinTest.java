@@ -128,7 +128,7 @@ class JoinTest {
                 TestStage.Environment environment = stage.createEnvironment(0, () -> {})) {
             assertThat(TestRows.read(execution.openTask(stage.getInputs(), environment)))
                     .isEmpty();
-            assertThat(environment.getRotations()).isEmpty();
+            assertThat(environment.hasOpenedExchange()).isFalse();
         }
     }
 

@@ -19,8 +19,6 @@ import dev.bobbin.plan.node.Filter;
 import dev.bobbin.plan.node.Limit;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
-import dev.bobbin.plan.node.Sort;
-import dev.bobbin.plan.node.SortKey;
 import dev.bobbin.plan.node.Union;
 import dev.bobbin.plan.node.Unnest;
 import dev.bobbin.plan.node.Values;
@@ -102,20 +100,6 @@ class PipelineTest {
     }
 
     @Test
-    void rotatesOnlyTheExchangesWhoseOrderDoesNotMatter() {
-        Sort sort = new Sort(numbers, List.of(new SortKey(0, true, false)), null);
-
-        assertThat(getRotations(numbers, new StageOutput.Single())).containsExactly(5);
-        assertThat(getRotations(numbers, new StageOutput.Result())).containsExactly(0);
-        assertThat(getRotations(new Limit(numbers, 0, 1), new StageOutput.Single()))
-                .containsExactly(0);
-        assertThat(getRotations(new Limit(sort, 0, 1), new StageOutput.Result()))
-                .containsExactly(5);
-        assertThat(getRotations(stage.addSharedInput(TestRows.ofSequence(0, 1, 3), 1), new StageOutput.Single()))
-                .containsExactly(0);
-    }
-
-    @Test
     void countsRowsByNodeInPreOrder() {
         Union root = new Union(List.of(new Limit(stage.addExchange(TestRows.ofSequence(0, 1, 1)), 1, 1), numbers));
         try (StageExecution execution =
@@ -156,14 +140,6 @@ class PipelineTest {
             execution.createPartitioner(environment).assignPartitions(batch, partitions);
         }
         return partitions;
-    }
-
-    private List<Integer> getRotations(PlanNode root, StageOutput output) {
-        try (StageExecution execution = new StageExecution(stage.createFragment(root, output, 1 << 20));
-                TestStage.Environment environment = stage.createEnvironment(5, () -> {})) {
-            TestRows.read(execution.openTask(stage.getInputs(), environment));
-            return environment.getRotations();
-        }
     }
 
     private List<List<Value>> run(PlanNode root) {

@@ -60,7 +60,7 @@ class SharedInputTest {
             runTask(execution, 0, () -> {});
 
             TestRows.assertSameOrder(TestRows.read(execution.openTask(stage.getInputs(), environment)), KEYS.rows());
-            assertThat(environment.getRotations()).isEmpty();
+            assertThat(environment.hasOpenedExchange()).isFalse();
         }
     }
 

@@ -60,7 +60,8 @@ final class TestStage {
                 table.types(),
                 table.rows().size(),
                 (slice, encodingSeed) -> new TestInput(
-                        new TestRows(table.types(), table.rows().subList(slice.producerStart(), slice.producerEnd())),
+                        new TestRows(table.types(), table.rows().subList((int) slice.getStartOffset(0), (int)
+                                slice.getEndOffset(0))),
                         encodingSeed));
     }
 
@@ -69,10 +70,10 @@ final class TestStage {
         return addExchange(types, 1, (_, _) -> Sources.of(batches));
     }
 
-    private ExchangeRead addExchange(List<Type> types, int producerCount, SavedOutput output) {
+    private ExchangeRead addExchange(List<Type> types, int rowCount, SavedOutput output) {
         int id = outputs.size();
         outputs.add(output);
-        slices.put(id, sliceRows(0, producerCount));
+        slices.put(id, sliceRows(0, rowCount));
         return new ExchangeRead(
                 id, id, types, IntStream.range(0, types.size()).boxed().toList());
     }
@@ -93,9 +94,9 @@ final class TestStage {
         return new SharedRead(sharedInputs.size() - 1, table.types());
     }
 
-    /** Each row counts as the output of one producer. */
+    /** Each row counts as a frame of one byte. */
     private static ExchangeSlice sliceRows(int from, int to) {
-        return new ExchangeSlice(0, 1, from, to);
+        return new ExchangeSlice(0, 1, to - from, new ExchangeSlice.Offsets(from, to), null);
     }
 
     Fragment createFragment(PlanNode root, StageOutput output, long taskMemoryBytes) {
@@ -139,7 +140,7 @@ final class TestStage {
         private final int taskIndex;
         private final long encodingSeed;
         private final Runnable yieldHook;
-        private final List<Integer> rotations = new ArrayList<>();
+        private boolean openedExchange;
         private int openExchangeCount;
         private double progress;
         private @Nullable Path spillDirectory;
@@ -150,9 +151,8 @@ final class TestStage {
             this.yieldHook = yieldHook;
         }
 
-        /** Returns the rotation of each exchange that was opened. */
-        List<Integer> getRotations() {
-            return rotations;
+        boolean hasOpenedExchange() {
+            return openedExchange;
         }
 
         double getProgress() {
@@ -189,9 +189,9 @@ final class TestStage {
         }
 
         @Override
-        public BatchSource openExchange(ExchangeRead read, ExchangeSlice slice, int rotation) {
+        public BatchSource openExchange(ExchangeRead read, ExchangeSlice slice) {
 
-            rotations.add(rotation);
+            openedExchange = true;
             openExchangeCount++;
             return Sources.runAfter(outputs.get(read.stageId()).open(slice, encodingSeed), () -> openExchangeCount--);
         }

@@ -78,12 +78,14 @@ class MalformedRequestTest extends SpoolTestBase {
                         new long[] {object.checksum()},
                         new int[] {drawInt()},
                         new int[] {drawInt()},
+                        new long[] {drawInt()},
+                        new long[] {drawInt()},
                         drawInt(),
                         drawInt(),
                         drawLong());
             case 3 -> new ReadData(id, drawLong(), drawInt());
             case 4 -> new ReadTail(id, drawLong());
-            default -> new SumPartitionSizes(AttemptIdColumns.of(List.of(id)), drawInt());
+            default -> new SumPartitionSizes(AttemptIdColumns.of(List.of(id)), drawInt(), drawInt());
         };
     }
 

@@ -314,7 +314,6 @@ final class Attempt {
                 System.nanoTime(),
                 THREADS.getCurrentThreadCpuTime(),
                 THREADS.getCurrentThreadAllocatedBytes());
-        stage.getPrefetcher().markStarted(getId());
         FaultInjector.Faults faults = context.faultInjector().chooseFaults(getId());
         try (ObjectWriter writer =
                 getResources().spool().createWriter(getId(), command.spoolNodes(), spoolNodeRequest)) {
@@ -346,8 +345,6 @@ final class Attempt {
                 | LinkageError e) {
             runFailureActions();
             return toFailure(e);
-        } finally {
-            stage.getPrefetcher().removeAttempt(getId());
         }
     }
 

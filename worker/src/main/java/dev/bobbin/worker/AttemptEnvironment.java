@@ -15,6 +15,8 @@ import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.worker.input.ExchangeSource;
+import dev.bobbin.worker.input.SliceReader;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -74,17 +76,14 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
     }
 
     @Override
-    public BatchSource openExchange(ExchangeRead read, ExchangeSlice slice, int rotation) {
-        InputPrefetcher prefetcher = attempt.getStage().getPrefetcher();
-        InputPrefetcher.Read request = new InputPrefetcher.Read(read.stageId(), slice, rotation);
-        SliceReader reader = prefetcher.takeReader(attempt.getId(), request).orElseGet(() -> openReader(request));
-        reader.setWaiter(this::await);
+    public BatchSource openExchange(ExchangeRead read, ExchangeSlice slice) {
+        SliceReader reader = new SliceReader(
+                attempt.getStage().getInput(read.stageId()),
+                slice,
+                attempt.getResources().spool(),
+                this::await);
         boolean countsAsProgress =
                 inputs.splits().isEmpty() && slice.equals(inputs.slices().get(read.inputId()));
-        // A read that may stop early is never rotated.
-        if (countsAsProgress && rotation != 0) {
-            prefetcher.recordInput(read.inputId(), read.stageId());
-        }
         return new ExchangeSource(read, reader, this, fraction -> {
             if (countsAsProgress) {
                 recordSliceProgress(read.inputId(), fraction);
@@ -92,31 +91,12 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
         });
     }
 
-    private SliceReader openReader(InputPrefetcher.Read read) {
-        WorkerStage stage = attempt.getStage();
-        return new SliceReader(
-                () -> stage.watchWinners(read.stageId()),
-                read.slice(),
-                read.rotation(),
-                attempt.getResources().spool(),
-                this::await);
-    }
-
     private void recordSliceProgress(int inputId, double fraction) {
-        Double previous = sliceProgress.put(inputId, fraction);
+        sliceProgress.put(inputId, fraction);
         double totalFraction =
                 sliceProgress.values().stream().mapToDouble(Double::doubleValue).sum()
                         / inputs.slices().size();
         reportProgress(totalFraction);
-        if (attempt.isShort() || !attempt.getResources().spool().hasSpareReadAhead()) {
-            return;
-        }
-        InputPrefetcher prefetcher = attempt.getStage().getPrefetcher();
-        if (totalFraction == 1 && (previous == null || previous < 1)) {
-            prefetcher.prefetchQueuedAttempt(this::openReader);
-        } else if (previous == null) {
-            prefetcher.prefetchNextInput(attempt.getId(), inputs, sliceProgress.keySet(), this::openReader);
-        }
     }
 
     @Override

@@ -274,7 +274,6 @@ final class Worker {
         }
         Attempt attempt = new Attempt(context, command, stage);
         attempts.put(attemptId, attempt);
-        stage.getPrefetcher().addAttempt(attemptId, attempt::decodeInputs);
         slots.enqueue(attempt);
     }
 
@@ -284,7 +283,6 @@ final class Worker {
         Attempt attempt = attempts.remove(attemptId);
         if (attempt != null) {
             slots.dequeue(attempt);
-            attempt.getStage().getPrefetcher().removeAttempt(attemptId);
             attempt.cancel();
         }
     }

@@ -7,7 +7,6 @@ import dev.bobbin.core.error.ErrorType;
 public enum WorkerErrorCode implements ErrorCode {
     INJECTED_TASK_FAILURE(0),
     WORKER_OUT_OF_MEMORY(1),
-    EXCHANGE_ROW_COUNT_MISMATCH(2),
     STAGE_NOT_DEFINED(3),
     WORKER_MEMORY_CONTENTION(4),
     EXCEEDED_SPILL_LIMIT(131_078, ErrorType.INSUFFICIENT_RESOURCES);

@@ -1,6 +1,5 @@
 package dev.bobbin.worker;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.control.AttemptPriority;
@@ -12,19 +11,13 @@ import dev.bobbin.execution.StageExecution;
 import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.plan.stage.TextNotation;
-import dev.bobbin.spool.SavedObject;
-import dev.bobbin.spool.client.InlineCopy;
+import dev.bobbin.worker.input.SavedInput;
 import dev.bobbin.worker.output.TaskRunner;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A stage as one worker holds it: its descriptor, and its shared inputs while they are loaded. */
@@ -32,21 +25,15 @@ final class WorkerStage {
     private final Fragment fragment;
 
     private final Session session;
-    private final InputPrefetcher prefetcher = new InputPrefetcher();
     private final Set<FileFingerprint> sharedFiles = ConcurrentHashMap.newKeySet();
     private final Set<TextNotation> textNotations = ConcurrentHashMap.newKeySet();
-    private final Map<Integer, Map<Integer, InlineCopy>> inlineCopies;
-    /** By input stage. The records are created on an attempt's thread, so that they never delay a heartbeat. */
-    private volatile Map<Integer, Supplier<List<SavedObject>>> inputs;
+    private final Map<Integer, SavedInput> inputsByStageId;
 
     @GuardedBy("this")
     private @Nullable StageExecution execution;
 
     @GuardedBy("this")
     private int runningCount;
-
-    private final AtomicReference<CompletableFuture<Void>> winnerReplaced =
-            new AtomicReference<>(new CompletableFuture<>());
 
     @GuardedBy("this")
     private boolean ended;
@@ -57,37 +44,25 @@ final class WorkerStage {
         StageDescriptor descriptor = RecordCodec.decode(encodedDescriptor, StageDescriptor.class);
         fragment = RecordCodec.decodePlan(descriptor.fragment(), Fragment.class);
         session = descriptor.session();
-        inlineCopies = descriptor.inlineCopies();
-        inputs = expandLazily(descriptor);
-    }
-
-    private static Map<Integer, Supplier<List<SavedObject>>> expandLazily(StageDescriptor descriptor) {
-        return Map.copyOf(Maps.transformValues(descriptor.inputs(), columns -> Suppliers.memoize(columns::toList)));
+        inputsByStageId = Map.copyOf(Maps.transformEntries(
+                descriptor.inputs(),
+                (stageId, objects) ->
+                        new SavedInput(objects, descriptor.inlineCopies().getOrDefault(stageId, Map.of()))));
     }
 
     /** Replaces the locations of the stage's inputs. */
     void redefine(byte[] encodedDescriptor) {
-        inputs = expandLazily(RecordCodec.decode(encodedDescriptor, StageDescriptor.class));
+        RecordCodec.decode(encodedDescriptor, StageDescriptor.class)
+                .inputs()
+                .forEach((stageId, objects) -> getInput(stageId).setWinners(objects));
     }
 
     void relocateInputs(SavedObjectColumns objects) {
-        int inputStageId = objects.stageId();
-        Map<Integer, Supplier<List<SavedObject>>> updated = new HashMap<>(inputs);
-        List<SavedObject> previous = getWinners(inputStageId);
-        updated.put(inputStageId, Suppliers.ofInstance(objects.replaceIn(previous)));
-        inputs = updated;
-        if (!objects.listAttemptIds().stream()
-                .allMatch(
-                        id -> previous.get(id.taskId().taskIndex()).attemptId().equals(id))) {
-            winnerReplaced.getAndSet(new CompletableFuture<>()).complete(null);
-        }
+        getInput(objects.stageId()).relocateWinners(objects);
     }
 
-    SliceReader.Winners watchWinners(int inputStageId) {
-        // The future is read first, so that a concurrent replacement is never missed.
-        CompletableFuture<Void> replaced = winnerReplaced.get();
-        return new SliceReader.Winners(
-                getWinners(inputStageId), inlineCopies.getOrDefault(inputStageId, Map.of()), replaced);
+    SavedInput getInput(int stageId) {
+        return Objects.requireNonNull(inputsByStageId.get(stageId));
     }
 
     Set<FileFingerprint> getSharedFiles() {
@@ -99,16 +74,8 @@ final class WorkerStage {
         return textNotations;
     }
 
-    InputPrefetcher getPrefetcher() {
-        return prefetcher;
-    }
-
     Session getSession() {
         return session;
-    }
-
-    private List<SavedObject> getWinners(int inputStageId) {
-        return Objects.requireNonNull(inputs.get(inputStageId)).get();
     }
 
     long getTaskMemoryBytes() {
@@ -141,7 +108,7 @@ final class WorkerStage {
     }
 
     boolean hasInputs() {
-        return !inputs.isEmpty();
+        return !inputsByStageId.isEmpty();
     }
 
     /** Keeps the shared inputs loaded until {@link #release()}. */

@@ -54,13 +54,10 @@ import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolEndpoint;
-import dev.bobbin.spool.client.Block;
 import dev.bobbin.spool.client.InlineCopy;
-import dev.bobbin.spool.client.ObjectWriter;
-import dev.bobbin.spool.client.Run;
+import dev.bobbin.spool.client.ObjectRange;
 import dev.bobbin.spool.client.SpoolClient;
 import dev.bobbin.spool.node.SpoolNode;
-import io.netty.buffer.ByteBuf;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -71,9 +68,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -138,7 +133,7 @@ class WorkerTest {
         startAttempt(0, 0, Map.of());
         SavedObject saved = ((AttemptSucceeded) runAttempts()).output();
         defineStage(1, new ExchangeRead(0, 0, TYPES, List.of(0)), new StageOutput.Result(), Map.of(0, List.of(saved)));
-        startAttempt(1, 0, Map.of(0, new ExchangeSlice(0, 1, 0, 1)));
+        startAttempt(1, 0, Map.of(0, ExchangeSlice.ofPartition(0)));
 
         SavedObject result = ((AttemptSucceeded) runAttempts()).output();
 
@@ -155,7 +150,7 @@ class WorkerTest {
         Union union = new Union(
                 List.of(new ExchangeRead(0, 0, TYPES, List.of(0)), new ExchangeRead(1, 0, TYPES, List.of(0))));
         defineStage(1, union, new StageOutput.Single(), Map.of(0, List.of(saved)));
-        ExchangeSlice slice = new ExchangeSlice(0, 1, 0, 1);
+        ExchangeSlice slice = ExchangeSlice.ofPartition(0);
         reports.clear();
         priority = AttemptPriority.LONG;
         List.of(1, 2, 3, 4).forEach(taskIndex -> startAttempt(1, taskIndex, Map.of(0, slice, 1, slice)));
@@ -182,7 +177,7 @@ class WorkerTest {
         inlineCopies = Map.of(0, Map.of(0, producer.inlineCopy()));
         defineStage(
                 1, new ExchangeRead(0, 0, TYPES, List.of(0)), new StageOutput.Result(), Map.of(0, List.of(unreadable)));
-        startAttempt(1, 0, Map.of(0, new ExchangeSlice(0, 1, 0, 1)));
+        startAttempt(1, 0, Map.of(0, ExchangeSlice.ofPartition(0)));
 
         SavedObject result = ((AttemptSucceeded) runAttempts()).output();
 
@@ -193,7 +188,8 @@ class WorkerTest {
         for (int bit = 0; bit < bytes.length * Byte.SIZE; bit++) {
             byte[] damaged = bytes.clone();
             damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
-            assertThat(new InlineCopy(damaged).findBlocks(unreadable, 0)).isEmpty();
+            assertThat(new InlineCopy(damaged).findBlocks(new ObjectRange(0, unreadable), 0, 1))
+                    .isEmpty();
         }
     }
 
@@ -338,12 +334,12 @@ class WorkerTest {
                 neverWritten, saved.replicas(), saved.sizeBytes(), saved.rowCount(), 1, saved.checksum());
         defineStage(
                 1, new ExchangeRead(0, 0, TYPES, List.of(0)), new StageOutput.Result(), Map.of(0, List.of(missing)));
-        startAttempt(1, 0, Map.of(0, new ExchangeSlice(0, 1, 0, 1)));
+        startAttempt(1, 0, Map.of(0, ExchangeSlice.ofPartition(0)));
 
         assertThat(((AttemptFailed) runAttempts()).unavailableInput()).isEqualTo(neverWritten);
 
         send(new RelocateInputs(1, QUERY_ID, 1, SavedObjectColumns.of(List.of(saved))));
-        startAttempt(1, 1, Map.of(0, new ExchangeSlice(0, 1, 0, 1)));
+        startAttempt(1, 1, Map.of(0, ExchangeSlice.ofPartition(0)));
 
         assertThat(((AttemptSucceeded) runAttempts()).output().rowCount()).isEqualTo(1);
     }
@@ -382,47 +378,6 @@ class WorkerTest {
         assertThat(((AttemptSucceeded) result.join()).output().replicas())
                 .extracting(SpoolEndpoint::nodeId)
                 .containsOnly("s1", "s2");
-    }
-
-    @Test
-    void readerContinuesFromTheSameBlockInRecomputedObjects() {
-        int blockCount = 24;
-        List<SavedObject> recomputed =
-                List.of(writeNumberedBlocks(0, 1, blockCount), writeNumberedBlocks(1, 1, blockCount));
-        SavedObject last = recomputed.getLast();
-        SavedObject lost = new SavedObject(
-                new AttemptId(last.attemptId().taskId(), 0, 1, 0),
-                last.replicas(),
-                last.sizeBytes(),
-                last.rowCount(),
-                1,
-                last.checksum());
-        List<SavedObject> original = List.of(writeNumberedBlocks(0, 0, blockCount), lost);
-
-        for (boolean signaled : List.of(true, false)) {
-            CompletableFuture<Void> replaced = new CompletableFuture<>();
-            AtomicReference<SliceReader.Winners> winners =
-                    new AtomicReference<>(new SliceReader.Winners(original, Map.of(), replaced));
-            List<Integer> numbers = new ArrayList<>();
-            try (SliceReader reader = new SliceReader(winners::get, new ExchangeSlice(0, 1, 0, 2), 0, spool, future -> {
-                try {
-                    future.join();
-                } catch (CompletionException e) {
-                    throw (RuntimeException) e.getCause();
-                }
-            })) {
-                for (Block block = reader.readBlock(); block != null; block = reader.readBlock()) {
-                    numbers.add(block.data().getInt());
-                    winners.set(new SliceReader.Winners(recomputed, Map.of(), new CompletableFuture<>()));
-                    if (signaled) {
-                        replaced.complete(null);
-                    }
-                }
-            }
-
-            assertThat(numbers)
-                    .isEqualTo(IntStream.range(0, 2 * blockCount).boxed().toList());
-        }
     }
 
     /** A refused batch has already consumed random numbers, so the output shows whether it was sliced. */
@@ -486,23 +441,6 @@ class WorkerTest {
                         () -> false),
                 (attempt, _) -> startedAttempts.add(attempt));
         send(new AnnounceLeader(1, LOG_ID));
-    }
-
-    private SavedObject writeNumberedBlocks(int taskIndex, int generation, int blockCount) {
-        int blockBytes = 1 << 20;
-        AttemptId attemptId = new AttemptId(new TaskId(QUERY_ID, 0, taskIndex), generation, 1, 0);
-        try (ObjectWriter writer = spool.createWriter(
-                attemptId, spoolNodes.stream().map(SpoolNode::getEndpoint).toList())) {
-            for (int index = 0; index < blockCount; index++) {
-                ByteBuf data = RpcTransport.ALLOCATOR
-                        .directBuffer(blockBytes)
-                        .writeInt(taskIndex * blockCount + index)
-                        .writeZero(blockBytes - Integer.BYTES);
-                writer.append(new Run(data, 1, new int[] {0}, new int[] {blockBytes}, new int[] {1}))
-                        .join();
-            }
-            return writer.seal(1).join();
-        }
     }
 
     private void defineStage(int stageId, PlanNode root, StageOutput output, Map<Integer, List<SavedObject>> inputs) {

@@ -36,7 +36,7 @@ final class InMemoryEnvironment implements TaskEnvironment {
                 Map.of(),
                 IntStream.range(0, inputs.size())
                         .boxed()
-                        .collect(Collectors.toMap(id -> id, _ -> new ExchangeSlice(0, 1, 0, 1))),
+                        .collect(Collectors.toMap(id -> id, _ -> ExchangeSlice.ofPartition(0))),
                 0);
     }
 
@@ -63,7 +63,7 @@ final class InMemoryEnvironment implements TaskEnvironment {
     }
 
     @Override
-    public BatchSource openExchange(ExchangeRead read, ExchangeSlice slice, int rotation) {
+    public BatchSource openExchange(ExchangeRead read, ExchangeSlice slice) {
         return Sources.of(inputs.get(read.stageId()));
     }
 

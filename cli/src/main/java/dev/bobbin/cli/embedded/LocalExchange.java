@@ -1,9 +1,11 @@
 package dev.bobbin.cli.embedded;
 
-import com.google.common.collect.Lists;
+import static com.google.common.base.Verify.verify;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.bobbin.core.codec.BlockSource;
+import dev.bobbin.core.codec.FrameRange;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
@@ -15,7 +17,6 @@ import dev.bobbin.planner.adaptive.SavedStages;
 import dev.bobbin.worker.output.OutputBlock;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -31,23 +32,29 @@ import org.jspecify.annotations.Nullable;
 final class LocalExchange implements SavedStages {
     record TaskOutput(int partitionCount, List<OutputBlock> blocks) {}
 
-    private record BlockAddress(int producer, int blockIndex) {}
+    /** @param offset the bytes of the partition's earlier blocks */
+    private record IndexedBlock(OutputBlock block, long offset) {
+        long getOverlapBytes(ExchangeSlice slice) {
+            return Math.min(offset + block.data().remaining(), slice.getEndOffset(block.partition()))
+                    - Math.max(offset, slice.getStartOffset(block.partition()));
+        }
+    }
 
     private final Map<Integer, List<TaskOutput>> stages = new HashMap<>();
 
     /** Each stage's blocks by partition, so that a task's work does not grow with the blocks of other tasks. */
-    private final Map<Integer, NavigableMap<Integer, List<BlockAddress>>> indexes = new HashMap<>();
+    private final Map<Integer, NavigableMap<Integer, List<IndexedBlock>>> indexes = new HashMap<>();
 
     void save(int stageId, List<TaskOutput> outputs) {
         stages.put(stageId, outputs);
-        NavigableMap<Integer, List<BlockAddress>> index = new TreeMap<>();
-        for (int producer = 0; producer < outputs.size(); producer++) {
-            List<OutputBlock> blocks = outputs.get(producer).blocks();
-            for (int block = 0; block < blocks.size(); block++) {
-                index.computeIfAbsent(blocks.get(block).partition(), _ -> new ArrayList<>())
-                        .add(new BlockAddress(producer, block));
-            }
-        }
+        NavigableMap<Integer, List<IndexedBlock>> index = new TreeMap<>();
+        long[] offsets = new long
+                [outputs.stream().mapToInt(TaskOutput::partitionCount).max().orElse(0)];
+        streamBlocks(stageId).forEach(block -> {
+            index.computeIfAbsent(block.partition(), _ -> new ArrayList<>())
+                    .add(new IndexedBlock(block, offsets[block.partition()]));
+            offsets[block.partition()] += block.data().remaining();
+        });
         indexes.put(stageId, index);
     }
 
@@ -71,62 +78,58 @@ final class LocalExchange implements SavedStages {
         return Objects.requireNonNull(stages.get(stageId), "The stage is not saved or was released");
     }
 
-    @Override
-    public long[] getTaskRowCounts(int stageId) {
-        return getOutputs(stageId).stream()
-                .mapToLong(output -> output.blocks().stream()
-                        .mapToLong(OutputBlock::rowCount)
-                        .sum())
-                .toArray();
+    private Stream<OutputBlock> streamBlocks(int stageId) {
+        return getOutputs(stageId).stream().flatMap(output -> output.blocks().stream());
     }
 
     @Override
-    public long[] getTaskSizesBytes(int stageId) {
-        return getOutputs(stageId).stream()
-                .mapToLong(output -> output.blocks().stream()
-                        .mapToLong(block -> block.data().remaining())
-                        .sum())
-                .toArray();
+    public long getRowCount(int stageId) {
+        return streamBlocks(stageId).mapToLong(OutputBlock::rowCount).sum();
+    }
+
+    @Override
+    public long getSizeBytes(int stageId) {
+        return streamBlocks(stageId)
+                .mapToLong(block -> block.data().remaining())
+                .sum();
     }
 
     @Override
     public long[] getPartitionSizesBytes(int stageId) {
-        return sumPartitionSizes(getOutputs(stageId));
-    }
-
-    @Override
-    public List<long[]> getGroupedPartitionSizesBytes(int stageId, int groupSize) {
-        return Lists.partition(getOutputs(stageId), groupSize).stream()
-                .map(LocalExchange::sumPartitionSizes)
-                .toList();
-    }
-
-    private static long[] sumPartitionSizes(List<TaskOutput> outputs) {
-        long[] sizes = new long[outputs.getFirst().partitionCount()];
-        outputs.forEach(output -> output.blocks()
-                .forEach(block -> sizes[block.partition()] += block.data().remaining()));
+        long[] sizes = new long[getOutputs(stageId).getFirst().partitionCount()];
+        streamBlocks(stageId)
+                .forEach(block -> sizes[block.partition()] += block.data().remaining());
         return sizes;
     }
 
-    BatchSource open(ExchangeRead read, ExchangeSlice slice, int rotation) {
-        List<TaskOutput> outputs = getOutputs(read.stageId());
-        int producerCount = slice.producerEnd() - slice.producerStart();
-        Iterator<OutputBlock> blocks = Objects.requireNonNull(indexes.get(read.stageId()))
+    BatchSource open(ExchangeRead read, ExchangeSlice slice) {
+        List<IndexedBlock> selected = Objects.requireNonNull(indexes.get(read.stageId()))
                 .subMap(slice.partitionStart(), slice.partitionEnd())
                 .values()
                 .stream()
                 .flatMap(List::stream)
-                .filter(address ->
-                        address.producer() >= slice.producerStart() && address.producer() < slice.producerEnd())
-                .sorted(Comparator.<BlockAddress>comparingInt(address ->
-                                Math.floorMod(address.producer() - slice.producerStart() - rotation, producerCount))
-                        .thenComparingInt(BlockAddress::blockIndex))
-                .map(address -> outputs.get(address.producer()).blocks().get(address.blockIndex()))
+                .filter(indexed -> indexed.getOverlapBytes(slice) > 0)
+                .toList();
+        long sizeBytes = selected.stream()
+                .mapToLong(indexed -> indexed.getOverlapBytes(slice))
+                .sum();
+        verify(
+                slice.sizeBytes() == sizeBytes || slice.sizeBytes() == ExchangeSlice.UNKNOWN_SIZE,
+                "%s has %s bytes",
+                slice,
+                sizeBytes);
+        Iterator<ByteBuffer> blocks = selected.stream()
+                .map(indexed -> FrameRange.select(
+                                indexed.block().data(),
+                                read.savedTypes().size(),
+                                slice.getStartOffset(indexed.block().partition()) - indexed.offset(),
+                                slice.getEndOffset(indexed.block().partition()) - indexed.offset())
+                        .frames())
                 .iterator();
         return new BlockSource(read.savedTypes(), read.outputColumns()) {
             @Override
             protected @Nullable ByteBuffer nextBlock() {
-                return blocks.hasNext() ? blocks.next().data().duplicate() : null;
+                return blocks.hasNext() ? blocks.next() : null;
             }
 
             @Override
@@ -144,8 +147,7 @@ final class LocalExchange implements SavedStages {
                         stage.id(),
                         types,
                         IntStream.range(0, types.size()).boxed().toList()),
-                new ExchangeSlice(0, 1, 0, stage.tasks().size()),
-                0)) {
+                ExchangeSlice.ofPartition(0))) {
             for (Batch batch = source.next(); batch != null; batch = source.next()) {
                 for (int row = 0; row < batch.rowCount(); row++) {
                     int index = row;

@@ -21,7 +21,6 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -76,8 +75,8 @@ record LocalStageRunner(
                 stage,
                 System.nanoTime() - startNanos,
                 results.stream().mapToLong(TaskResult::cpuNanos).sum(),
-                Arrays.stream(exchange.getTaskRowCounts(stage.id())).sum(),
-                Arrays.stream(exchange.getTaskSizesBytes(stage.id())).sum(),
+                exchange.getRowCount(stage.id()),
+                exchange.getSizeBytes(stage.id()),
                 exchange.computeChecksum(stage.id()),
                 results.stream().flatMap(result -> result.operators().stream()).toList());
     }

@@ -76,8 +76,8 @@ final class LocalTaskEnvironment implements TaskEnvironment, AutoCloseable {
     }
 
     @Override
-    public BatchSource openExchange(ExchangeRead read, ExchangeSlice slice, int rotation) {
-        return exchange.open(read, slice, rotation);
+    public BatchSource openExchange(ExchangeRead read, ExchangeSlice slice) {
+        return exchange.open(read, slice);
     }
 
     @Override

@@ -63,7 +63,8 @@ class CopiedPlanTest {
         assertThat(result.rows()).containsExactly(List.of(Value.of(true)));
         assertThat(result.stages().stream().flatMap(profile -> profile.stage().tasks().stream()))
                 .anyMatch(task -> task.slices().size() == 2
-                        && task.slices().values().stream().anyMatch(slice -> slice.producerStart() > 0));
+                        && task.slices().values().stream()
+                                .anyMatch(slice -> slice.getStartOffset(slice.partitionStart()) > 0));
     }
 
     @Test

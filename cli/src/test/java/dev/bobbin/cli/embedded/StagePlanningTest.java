@@ -289,7 +289,7 @@ class StagePlanningTest {
                 .flatMap(profile -> profile.stage().tasks().stream())
                 .flatMap(task -> task.slices().values().stream())
                 .toList();
-        assertThat(slices).anyMatch(slice -> slice.producerStart() > 0);
+        assertThat(slices).anyMatch(slice -> slice.getStartOffset(slice.partitionStart()) > 0);
     }
 
     @Test

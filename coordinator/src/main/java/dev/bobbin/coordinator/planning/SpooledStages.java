@@ -1,6 +1,5 @@
 package dev.bobbin.coordinator.planning;
 
-import com.google.common.collect.Lists;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
@@ -10,7 +9,6 @@ import dev.bobbin.spool.client.SpoolClient;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /**
@@ -22,34 +20,28 @@ record SpooledStages(
         Map<Integer, List<SavedObject>> winners, SpoolClient spoolClient, Map<Integer, long[]> partitionSizesCache)
         implements SavedStages {
     @Override
-    public long[] getTaskRowCounts(int stageId) {
-        return getWinners(stageId).stream().mapToLong(SavedObject::rowCount).toArray();
+    public long getRowCount(int stageId) {
+        return getWinners(stageId).stream().mapToLong(SavedObject::rowCount).sum();
     }
 
     @Override
-    public long[] getTaskSizesBytes(int stageId) {
-        return getWinners(stageId).stream().mapToLong(SavedObject::sizeBytes).toArray();
+    public long getSizeBytes(int stageId) {
+        return getWinners(stageId).stream().mapToLong(SavedObject::sizeBytes).sum();
     }
 
     @Override
     public long[] getPartitionSizesBytes(int stageId) {
         return partitionSizesCache
-                .computeIfAbsent(
-                        stageId,
-                        _ -> getGroupedPartitionSizesBytes(stageId, Integer.MAX_VALUE)
-                                .getFirst())
+                .computeIfAbsent(stageId, this::fetchPartitionSizes)
                 .clone();
     }
 
-    @Override
-    public List<long[]> getGroupedPartitionSizesBytes(int stageId, int groupSize) {
+    private long[] fetchPartitionSizes(int stageId) {
         List<SavedObject> objects = getWinners(stageId);
-        List<CompletableFuture<long[]>> requests = Lists.partition(objects, groupSize).stream()
-                .map(group ->
-                        spoolClient.sumPartitionSizes(group, objects.getFirst().partitionCount()))
-                .toList();
         try {
-            return requests.stream().map(CompletableFuture::join).toList();
+            return spoolClient
+                    .sumPartitionSizes(objects, objects.getFirst().partitionCount())
+                    .join();
         } catch (CompletionException e) {
             throw new BobbinException(
                     CoordinatorErrorCode.SPOOL_UNAVAILABLE,

@@ -83,6 +83,16 @@ public final class BatchDecoder {
         return rowCount;
     }
 
+    /** Moves the position of {@code block} past a frame of {@code columnCount} columns, and returns its row count. */
+    static int skipFrame(ByteBuffer block, int columnCount) {
+        int rowCount = readCount(block);
+        for (int column = 0; column < columnCount; column++) {
+            int header = readCount(block);
+            block.position(block.position() + (header < 0 ? ~header : header));
+        }
+        return rowCount;
+    }
+
     /** Starts a batch of several frames. */
     void startMerge() {
         decodedColumns.forEach(column -> column.merged.reset());

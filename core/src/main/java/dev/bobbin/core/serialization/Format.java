@@ -21,7 +21,7 @@ public enum Format {
     PLAN(7),
     WORKER_CONTROL(7),
     SPOOL_CONTROL(5),
-    SPOOL_DATA(3),
+    SPOOL_DATA(4),
     /** The files of a spool node. */
     SPOOL_STORAGE(4),
     PARTITION_HASH(3),

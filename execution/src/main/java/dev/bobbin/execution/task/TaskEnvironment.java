@@ -22,11 +22,8 @@ public interface TaskEnvironment {
 
     SpillSpace getSpillSpace();
 
-    /**
-     * Opens a slice of a saved stage. Producers are read in index order, starting at the one that {@code rotation}
-     * selects modulo their count, so 0 keeps the order of a sorted stage.
-     */
-    BatchSource openExchange(ExchangeRead read, ExchangeSlice slice, int rotation);
+    /** Opens a slice of a saved stage. The caller applies the slice's filter. */
+    BatchSource openExchange(ExchangeRead read, ExchangeSlice slice);
 
     /**
      * Yields the CPU to a task of higher priority if one waits, and throws if the attempt was cancelled. Every loop calls it at

@@ -7,8 +7,8 @@ import dev.bobbin.plan.stage.ExchangeSlice;
 import java.util.List;
 
 /**
- * Reads single ranges of a stage. Every task reads a range in producer order, so all of them give rows that tie the
- * same order.
+ * Reads single ranges of a stage. Every task reads a range in the same order, so all of them order rows that tie
+ * equally.
  *
  * @param slice the ranges that the task is responsible for
  */
@@ -29,7 +29,6 @@ public record RangeReader(ExchangeRead read, ExchangeSlice slice, TaskEnvironmen
                         read.stageId(),
                         read.savedTypes(),
                         columns.stream().map(read.outputColumns()::get).toList()),
-                new ExchangeSlice(range, range + 1, slice.producerStart(), slice.producerEnd()),
-                0);
+                ExchangeSlice.ofPartition(range));
     }
 }

@@ -17,9 +17,13 @@ final class PartitionTaskPlanner {
     /** A smaller partition is large only because all are. Splitting it would read the other inputs again and again. */
     private static final double MIN_HOT_TO_MEDIAN_RATIO = 3;
 
-    /** One input's sizes in bytes. They are read once for all tasks, since a read visits every producer or partition. */
+    /** One input's sizes in bytes. They are read once for all tasks, since a read visits every partition. */
     private record InputSizes(
-            PartitionedInput source, StageOutput output, long[] partitionSizes, long[] producerSizes) {}
+            PartitionedInput source,
+            StageOutput output,
+            long[] partitionSizes,
+            long[] storedSizes,
+            SliceDivider divider) {}
 
     private final List<InputSizes> inputs;
 
@@ -56,7 +60,8 @@ final class PartitionTaskPlanner {
                         input,
                         sizes.getSummary(input.stageId()).output(),
                         sizes.getPartitionSizesBytes(input.stageId(), partitionCount),
-                        sizes.savedStages().getTaskSizesBytes(input.stageId())))
+                        sizes.savedStages().getPartitionSizesBytes(input.stageId()),
+                        new SliceDivider(sizes, input.stageId())))
                 .toList();
     }
 
@@ -102,7 +107,7 @@ final class PartitionTaskPlanner {
         return tasks;
     }
 
-    /** Splits the largest divisible input of {@code range} by producer. Each part reads all of the other inputs. */
+    /** Splits the largest divisible input of {@code range}. Each part reads all of the other inputs. */
     private List<TaskInputs> splitRange(Range range) {
         InputSizes largest = inputs.getFirst();
         long largestBytes = 0;
@@ -116,12 +121,11 @@ final class PartitionTaskPlanner {
         }
         long otherBytes = range.sizeBytes() - largestBytes;
         int partCount = Math.clamp(Math.ceilDiv(largestBytes, Math.max(1, otherBytes)), 1, range.taskCount());
-        List<Range> parts = TaskWaves.assignEqually(largest.producerSizes(), partCount);
+        List<ExchangeSlice> parts = largest.divider().divideEqually(getSlice(largest, range), partCount);
         List<TaskInputs> tasks = new ArrayList<>();
-        for (Range producers : parts) {
+        for (ExchangeSlice part : parts) {
             Map<Integer, ExchangeSlice> slices = getSlices(range);
-            slices.computeIfPresent(
-                    largest.source().inputId(), (_, slice) -> slice.withProducers(producers.start(), producers.end()));
+            slices.put(largest.source().inputId(), part);
             tasks.add(new TaskInputs(Map.of(), slices, otherBytes + largestBytes / parts.size()));
         }
         return tasks;
@@ -137,7 +141,7 @@ final class PartitionTaskPlanner {
         int storedCount = StageSizes.getPartitionCount(input.output());
         if (storedCount >= partitionSizes.length) {
             int factor = storedCount / partitionSizes.length;
-            return new ExchangeSlice(range.start() * factor, range.end() * factor, 0, input.producerSizes().length);
+            return StageSizes.createSlice(input.storedSizes(), range.start() * factor, range.end() * factor);
         }
         int partCount = partitionSizes.length / storedCount;
         int stored = range.start() / partCount;
@@ -147,7 +151,7 @@ final class PartitionTaskPlanner {
                 ((StageOutput.Hash) input.output()).keys(),
                 (partCount - 1L) << shift,
                 (long) (range.start() % partCount) << shift);
-        return new ExchangeSlice(stored, stored + 1, 0, input.producerSizes().length, filter);
+        return new ExchangeSlice(stored, stored + 1, input.storedSizes()[stored], null, filter);
     }
 
     /** A filter selects one part of a stored partition, so such parts are not merged. */

@@ -24,7 +24,7 @@ public record RemainingPlan(
         List<StageSummary> stages,
         int overflowCount) {
     private static final StageSummary ABANDONED_STAGE =
-            new StageSummary(new StageOutput.Single(), 0, false, false, RowSize.of(List.of()), Map.of(), null);
+            new StageSummary(new StageOutput.Single(), 0, 0, false, false, RowSize.of(List.of()), Map.of(), null);
 
     /** Returns this plan for a query that has {@code stageCount} stages, including those of its abandoned steps. */
     public RemainingPlan withOverflows(int newOverflowCount, int stageCount) {
@@ -33,7 +33,7 @@ public record RemainingPlan(
         return new RemainingPlan(root, scans, partitionRanges, allStages, newOverflowCount);
     }
 
-    /** The partitions {@code [start, end)} of a stage. If {@code divisible}, tasks may each read some producers of a partition. */
+    /** The partitions {@code [start, end)} of a stage. If {@code divisible}, tasks may each read a part of a partition. */
     public record PartitionRange(int start, int end, boolean divisible) {}
 
     /** The splits of {@code QueryInputs.splitLists().get(listIndex)}, from {@code firstSplit} on. {@code filtered} is whether the scan's filter is expected to remove enough rows to matter. */
@@ -50,6 +50,7 @@ public record RemainingPlan(
      */
     public record StageSummary(
             StageOutput output,
+            int morselCount,
             int groupBits,
             boolean gathered,
             boolean filtered,
@@ -57,7 +58,7 @@ public record RemainingPlan(
             Map<Integer, String> codedColumns,
             @Nullable SavedFilter savedFilter) {
         StageSummary withSavedFilter(SavedFilter filter) {
-            return new StageSummary(output, groupBits, gathered, filtered, rowSize, codedColumns, filter);
+            return new StageSummary(output, morselCount, groupBits, gathered, filtered, rowSize, codedColumns, filter);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.bobbin.planner.adaptive;
 
 import dev.bobbin.plan.node.ExchangeRead;
+import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.planner.adaptive.RemainingPlan.StageSummary;
 import java.util.Arrays;
@@ -13,17 +14,33 @@ record StageSizes(List<StageSummary> summaries, SavedStages savedStages) {
         return summaries.get(stageId);
     }
 
-    int getTaskCount(int stageId) {
-        return savedStages.getTaskRowCounts(stageId).length;
+    int getMorselCount(int stageId) {
+        return getSummary(stageId).morselCount();
     }
 
     /** Returns the stage's rows. For a sampled stage they include the sample. */
     long getRowCount(int stageId) {
-        return Arrays.stream(savedStages.getTaskRowCounts(stageId)).sum();
+        return savedStages.getRowCount(stageId);
     }
 
     long getSizeBytes(int stageId) {
-        return Arrays.stream(savedStages.getTaskSizesBytes(stageId)).sum();
+        return savedStages.getSizeBytes(stageId);
+    }
+
+    /** Returns the slice that has the stage's rows, without its sample. */
+    ExchangeSlice getWholeSlice(int stageId) {
+        StageOutput output = getSummary(stageId).output();
+        return output instanceof StageOutput.Sampled
+                        || (output instanceof StageOutput.Hash hash && hash.sampleRowCount() > 0)
+                ? createSlice(savedStages.getPartitionSizesBytes(stageId), 0, getPartitionCount(output))
+                : new ExchangeSlice(0, getPartitionCount(output), getSizeBytes(stageId));
+    }
+
+    static ExchangeSlice createSlice(long[] partitionSizes, int partitionStart, int partitionEnd) {
+        return new ExchangeSlice(
+                partitionStart,
+                partitionEnd,
+                Arrays.stream(partitionSizes, partitionStart, partitionEnd).sum());
     }
 
     /** Returns the number of partitions that hold the stage's rows. */

@@ -273,8 +273,7 @@ final class StepBuilder {
             int inputId = allocateInputId();
             int start = sizes.getPartitionCount(stageId) + partition;
             reads.add(new ExchangeRead(inputId, stageId, sampled.savedTypes(), sampled.outputColumns()));
-            slices.add(TaskPlanner.readSlice(
-                    inputId, new ExchangeSlice(start, start + 1, 0, sizes.getTaskCount(stageId)), 0));
+            slices.add(new TaskInputs(Map.of(), Map.of(inputId, ExchangeSlice.ofPartition(start)), 0));
         }
 
         return share(new Pipeline(
@@ -332,6 +331,7 @@ final class StepBuilder {
         stages.add(new Stage(stageId, fragment, tasks, inputStageIds, outputBytes));
         summaries.add(new StageSummary(
                 output,
+                tasks.size(),
                 groupBits,
                 gathered,
                 pipeline.estimate().filtered(),

@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Divides a pipeline's input among tasks. Every split, and every partition of every producer, is read exactly once. */
+/** Divides a pipeline's input among tasks. Every split and every saved frame is read exactly once. */
 final class TaskPlanner {
     static final TaskInputs NO_INPUTS = new TaskInputs(Map.of(), Map.of(), 0);
 
@@ -51,10 +51,10 @@ final class TaskPlanner {
         return switch (source) {
             case TaskSource.Partitions partitions ->
                 partitions.inputs().stream()
-                        .mapToLong(input -> shapes.estimateFixedReadWork(sizes.getTaskCount(input.stageId())))
+                        .mapToLong(input -> shapes.estimateFixedReadWork(sizes.getMorselCount(input.stageId())))
                         .sum();
             case TaskSource.SomePartitions some
-            when !some.range().divisible() -> shapes.estimateFixedReadWork(sizes.getTaskCount(some.stageId()));
+            when !some.range().divisible() -> shapes.estimateFixedReadWork(sizes.getMorselCount(some.stageId()));
             default -> 0;
         };
     }
@@ -136,7 +136,7 @@ final class TaskPlanner {
                 shapes.getTaskBudget(input.estimate(), 1, taskCount));
     }
 
-    /** Checks that the tasks read each split once, and as many blocks as there are, apart from replicated ones. */
+    /** Checks that the tasks read each split once, and as many bytes as there are, apart from replicated ones. */
     private static void verifyCoverage(TaskInputs all, List<TaskInputs> tasks) {
         Map<Integer, List<Split>> assignedSplits = new TreeMap<>();
         Map<Integer, Set<ExchangeSlice>> assignedSlices = new TreeMap<>();
@@ -160,20 +160,17 @@ final class TaskPlanner {
         all.slices()
                 .forEach((inputId, slice) -> verify(
                         assignedSlices.getOrDefault(inputId, Set.of()).stream()
-                                        .mapToDouble(TaskPlanner::countBlocks)
+                                        .mapToDouble(TaskPlanner::countBytes)
                                         .sum()
-                                == countBlocks(slice),
+                                == countBytes(slice),
                         "Tasks do not cover the slices of input %s",
                         inputId));
     }
 
     /** Each bit of a filter halves the count, which is exact in floating point. */
-    private static double countBlocks(ExchangeSlice slice) {
+    private static double countBytes(ExchangeSlice slice) {
         ExchangeSlice.HashFilter filter = slice.filter();
-        return Math.scalb(
-                (double) (slice.partitionEnd() - slice.partitionStart())
-                        * (slice.producerEnd() - slice.producerStart()),
-                filter == null ? 0 : -Long.bitCount(filter.mask()));
+        return Math.scalb((double) slice.sizeBytes(), filter == null ? 0 : -Long.bitCount(filter.mask()));
     }
 
     /** Returns the inputs of one task that reads all of {@code source}. */
@@ -190,9 +187,8 @@ final class TaskPlanner {
             case TaskSource.SomePartitions(int inputId, int stageId, PartitionRange range) ->
                 readSlice(
                         inputId,
-                        new ExchangeSlice(range.start(), range.end(), 0, sizes.getTaskCount(stageId)),
-                        Arrays.stream(sizes.savedStages().getPartitionSizesBytes(stageId), range.start(), range.end())
-                                .sum());
+                        StageSizes.createSlice(
+                                sizes.savedStages().getPartitionSizesBytes(stageId), range.start(), range.end()));
             case TaskSource.Buckets buckets ->
                 merge(buckets.scans().stream().map(this::readAll).toList());
             case TaskSource.Grid grid ->
@@ -216,15 +212,12 @@ final class TaskPlanner {
                 parts.stream().mapToLong(TaskInputs::estimatedSizeBytes).sum());
     }
 
-    static TaskInputs readSlice(int inputId, ExchangeSlice slice, long sizeBytes) {
-        return new TaskInputs(Map.of(), Map.of(inputId, slice), sizeBytes);
+    static TaskInputs readSlice(int inputId, ExchangeSlice slice) {
+        return new TaskInputs(Map.of(), Map.of(inputId, slice), slice.sizeBytes());
     }
 
     private TaskInputs readStage(int inputId, int stageId) {
-        return readSlice(
-                inputId,
-                new ExchangeSlice(0, sizes.getPartitionCount(stageId), 0, sizes.getTaskCount(stageId)),
-                sizes.getSizeBytes(stageId));
+        return readSlice(inputId, sizes.getWholeSlice(stageId));
     }
 
     private static TaskInputs readSplits(int inputId, List<Split> splits) {
@@ -280,17 +273,11 @@ final class TaskPlanner {
     private List<TaskInputs> planProducerTasks(int inputId, int stageId, Pipeline pipeline, TaskBudget budget) {
         TaskInputs all = readAll(pipeline.source());
         ExchangeSlice slice = Objects.requireNonNull(all.slices().get(inputId));
-        double readFraction = (double) all.estimatedSizeBytes() / Math.max(1, sizes.getSizeBytes(stageId));
-        return shapes
-                .planWaves(pipeline.estimate().work(), budget, getMaxTaskFraction(all.estimatedSizeBytes()))
-                .assignUnits(sizes.savedStages().getTaskSizesBytes(stageId))
-                .stream()
-                .map(producers -> readSlice(
-                        inputId,
-                        new ExchangeSlice(
-                                slice.partitionStart(), slice.partitionEnd(), producers.start(), producers.end()),
-                        (long) (producers.sizeBytes() * readFraction)))
-                .toList();
+        TaskWaves waves = shapes.planWaves(pipeline.estimate().work(), budget, getMaxTaskFraction(slice.sizeBytes()));
+        return new SliceDivider(sizes, stageId)
+                .divideSlice(slice, waves).stream()
+                        .map(part -> readSlice(inputId, part))
+                        .toList();
     }
 
     private TaskWaves planPartitionWaves(Pipeline pipeline, TaskBudget budget) {
@@ -304,12 +291,10 @@ final class TaskPlanner {
     private List<TaskInputs> planRangeTasks(TaskSource.SomePartitions source, TaskWaves waves) {
         PartitionRange range = source.range();
         long[] partitionSizes = sizes.savedStages().getPartitionSizesBytes(source.stageId());
-        int producerCount = sizes.getTaskCount(source.stageId());
         return waves.assignUnits(Arrays.copyOfRange(partitionSizes, range.start(), range.end())).stream()
                 .map(part -> readSlice(
                         source.inputId(),
-                        new ExchangeSlice(range.start() + part.start(), range.start() + part.end(), 0, producerCount),
-                        part.sizeBytes()))
+                        new ExchangeSlice(range.start() + part.start(), range.start() + part.end(), part.sizeBytes())))
                 .toList();
     }
 }

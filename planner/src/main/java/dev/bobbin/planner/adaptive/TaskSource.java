@@ -36,7 +36,7 @@ sealed interface TaskSource {
         }
     }
 
-    /** Each task reads partition 0 of some of a stage's tasks. */
+    /** Each task reads a part of a stage's partition 0. */
     record Producers(int inputId, int stageId) implements TaskSource {}
 
     /** Each task reads the same range of partitions from every input. */
@@ -64,7 +64,7 @@ sealed interface TaskSource {
     /**
      * One input of {@link Partitions}.
      *
-     * @param divisible whether a large partition may be divided by producer among tasks that each read the whole of that
+     * @param divisible whether a large partition may be divided among tasks that each read the whole of that
      *     partition from the other inputs
      */
     record PartitionedInput(int inputId, int stageId, boolean divisible) {}

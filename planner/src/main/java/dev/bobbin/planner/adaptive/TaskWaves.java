@@ -74,9 +74,4 @@ record TaskWaves(int waveSize, List<Double> waveFractions) {
         }
         return ranges;
     }
-
-    /** Covers the indexes of {@code sizesBytes} with at most {@code partCount} ranges of about equal size. */
-    static List<Range> assignEqually(long[] sizesBytes, int partCount) {
-        return new TaskWaves(partCount, List.of(1.0)).assignUnits(sizesBytes);
-    }
 }

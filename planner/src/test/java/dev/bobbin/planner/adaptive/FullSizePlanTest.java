@@ -180,7 +180,6 @@ class FullSizePlanTest {
             for (Stage stage : step.stages()) {
                 long sizeBytes = (long) (stage.estimatedOutputBytes() * savedToEstimatedRatio);
                 saved.addStage(
-                        stage.tasks().size(),
                         stage.estimatedOutputBytes() / SAVED_ROW_BYTES,
                         SyntheticStages.divideEqually(
                                 sizeBytes,

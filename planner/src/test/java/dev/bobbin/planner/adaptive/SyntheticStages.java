@@ -5,15 +5,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** Saved stages of given sizes, whose tasks all wrote the same. */
+/** Saved stages of given sizes. */
 final class SyntheticStages implements SavedStages {
-    private record Sizes(int taskCount, long rowCount, long[] partitionBytes) {}
+    private record Sizes(long rowCount, long[] partitionBytes) {}
 
     private final List<Sizes> stages = new ArrayList<>();
     private int readCount;
 
-    void addStage(int taskCount, long rowCount, long[] partitionBytes) {
-        stages.add(new Sizes(taskCount, rowCount, partitionBytes));
+    void addStage(long rowCount, long[] partitionBytes) {
+        stages.add(new Sizes(rowCount, partitionBytes));
     }
 
     int getReadCount() {
@@ -25,25 +25,18 @@ final class SyntheticStages implements SavedStages {
     }
 
     @Override
-    public long[] getTaskRowCounts(int stageId) {
-        Sizes sizes = readSizes(stageId);
-        return divideEqually(sizes.rowCount(), sizes.taskCount());
+    public long getRowCount(int stageId) {
+        return readSizes(stageId).rowCount();
     }
 
     @Override
-    public long[] getTaskSizesBytes(int stageId) {
-        Sizes sizes = readSizes(stageId);
-        return divideEqually(Arrays.stream(sizes.partitionBytes()).sum(), sizes.taskCount());
+    public long getSizeBytes(int stageId) {
+        return Arrays.stream(readSizes(stageId).partitionBytes()).sum();
     }
 
     @Override
     public long[] getPartitionSizesBytes(int stageId) {
         return readSizes(stageId).partitionBytes().clone();
-    }
-
-    @Override
-    public List<long[]> getGroupedPartitionSizesBytes(int stageId, int groupSize) {
-        throw new AssertionError("Only a table write may read grouped partition sizes");
     }
 
     private Sizes readSizes(int stageId) {

@@ -60,7 +60,7 @@ class TaskPlannerTest {
 
     private List<TaskInputs> planTasks(long[] partitionBytes, double rowsPerThread) {
         Estimate rows = Estimate.ofRows(rowsPerThread * THREAD_COUNT, RowSize.of(List.of()));
-        stages.addStage(PRODUCER_COUNT, (long) rows.rowCount(), partitionBytes);
+        stages.addStage((long) rows.rowCount(), partitionBytes);
         StageOutput output =
                 new StageOutput.Hash(List.of(0), Integer.numberOfTrailingZeros(partitionBytes.length), false, 0);
         TaskPlanner planner = new TaskPlanner(
@@ -68,7 +68,9 @@ class TaskPlannerTest {
                         new PlanningLimits(THREAD_COUNT, 18, 256 * MEGABYTE, 512 * MEGABYTE),
                         new StageSettings(256 * MEGABYTE, false, 0, JoinDistribution.AUTOMATIC)),
                 new StageSizes(
-                        List.of(new StageSummary(output, 0, false, false, rows.rowSize(), Map.of(), null)), stages));
+                        List.of(new StageSummary(
+                                output, PRODUCER_COUNT, 0, false, false, rows.rowSize(), Map.of(), null)),
+                        stages));
         return planner.planTasks(
                 new Pipeline(
                         new ExchangeRead(0, 0, List.of(), List.of()),

@@ -5,7 +5,8 @@ import java.nio.ByteBuffer;
 /**
  * A verified block.
  *
- * @param objectIndex the position of its object in the reader's list
+ * @param objectIndex that of its {@link ObjectRange}
+ * @param offset the bytes of the object's earlier blocks in the partitions that are read
  * @param data valid until its window is closed
  */
-public record Block(int objectIndex, int partition, int rowCount, ByteBuffer data) {}
+public record Block(int objectIndex, long offset, int partition, int rowCount, ByteBuffer data) {}

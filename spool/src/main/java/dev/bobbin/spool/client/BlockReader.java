@@ -67,7 +67,7 @@ public final class BlockReader implements AutoCloseable {
     private @Nullable RuntimeException failure;
 
     BlockReader(
-            List<SavedObject> objects,
+            List<ObjectRange> sources,
             int partitionStart,
             int partitionEnd,
             SpoolConnections connections,
@@ -80,8 +80,8 @@ public final class BlockReader implements AutoCloseable {
         this.selector = selector;
         this.scheduler = scheduler;
         this.planner = new RequestPlanner(selector, budget);
-        for (int index = objects.size() - 1; index >= 0; index--) {
-            SavedObject object = objects.get(index);
+        for (ObjectRange source : sources.reversed()) {
+            SavedObject object = source.object();
             checkArgument(
                     partitionStart >= 0 && partitionStart <= partitionEnd && partitionEnd <= object.partitionCount(),
                     "Partitions [%s, %s) are not within %s",
@@ -90,9 +90,11 @@ public final class BlockReader implements AutoCloseable {
                     object);
             if (partitionStart < partitionEnd && (object.sizeBytes() > 0 || object.rowCount() > 0)) {
                 double share = (double) (partitionEnd - partitionStart) / object.partitionCount();
-                ReadRange range =
-                        new ReadRange(index, object, null, Math.min((long) (share * object.sizeBytes()), RANGE_BYTES));
-                range.remainderBytes = (long) (share * object.sizeBytes()) - range.sizeBytes;
+                long byteEnd =
+                        source.byteEnd() == Long.MAX_VALUE ? (long) (share * object.sizeBytes()) : source.byteEnd();
+                long estimatedBytes = Math.max(0, byteEnd - source.byteStart());
+                ReadRange range = new ReadRange(source, 0, null, Math.min(estimatedBytes, RANGE_BYTES));
+                range.remainderBytes = estimatedBytes - range.sizeBytes;
                 range.next = head;
                 head = range;
                 if (object.replicas().isEmpty()) {
@@ -212,6 +214,12 @@ public final class BlockReader implements AutoCloseable {
                 ranges.stream().mapToLong(range -> range.object.checksum()).toArray(),
                 ranges.stream().mapToInt(ReadRange::getBlockStart).toArray(),
                 ranges.stream().mapToInt(ReadRange::getBlockEnd).toArray(),
+                ranges.stream()
+                        .mapToLong(range -> range.source.byteStart() - range.offset)
+                        .toArray(),
+                ranges.stream()
+                        .mapToLong(range -> range.source.byteEnd() - range.offset)
+                        .toArray(),
                 partitionStart,
                 partitionEnd,
                 maxBytes);
@@ -321,15 +329,25 @@ public final class BlockReader implements AutoCloseable {
         BlockChecksums checksums = new BlockChecksums(range.object.attemptId());
         List<Block> blocks = new ArrayList<>(includedCount);
         int startIndex = payload.readerIndex();
-        for (BlockEntry entry : entries.subList(0, includedCount)) {
-            ByteBuffer data = payload.nioBuffer(payload.readerIndex(), entry.sizeBytes());
-            payload.skipBytes(entry.sizeBytes());
-            intact &= checksums.matches(entry, data);
-            blocks.add(new Block(range.objectIndex, entry.partition(), entry.rowCount(), data));
+        List<BlockEntry> remaining = new ArrayList<>(0);
+        long offset = range.offset;
+        long remainingOffset = 0;
+        for (BlockEntry entry : entries) {
+            boolean selected = entry.overlaps(offset, range.source.byteStart(), range.source.byteEnd());
+            if (selected && blocks.size() < includedCount) {
+                ByteBuffer data = payload.nioBuffer(payload.readerIndex(), entry.sizeBytes());
+                payload.skipBytes(entry.sizeBytes());
+                intact &= checksums.matches(entry, data);
+                blocks.add(new Block(range.source.objectIndex(), offset, entry.partition(), entry.rowCount(), data));
+            } else if (selected) {
+                remainingOffset = remaining.isEmpty() ? offset : remainingOffset;
+                remaining.add(entry);
+            }
+            offset += entry.sizeBytes();
         }
         synchronized (this) {
             if (intact && !range.isLoaded() && failure == null) {
-                if (range.remainderBytes > 0 || blocks.size() < entries.size()) {
+                if (range.remainderBytes > 0 || !remaining.isEmpty()) {
                     planner.requestCheck();
                 }
                 planner.releaseInFlightBytes(range);
@@ -337,7 +355,7 @@ public final class BlockReader implements AutoCloseable {
                 range.remainderBytes = 0;
                 range.blocks = blocks;
                 range.buffer = payload.retain();
-                range.insertAfter(entries.subList(blocks.size(), entries.size()), RANGE_BYTES);
+                range.insertAfter(remaining, remainingOffset, RANGE_BYTES);
             }
         }
         return intact;

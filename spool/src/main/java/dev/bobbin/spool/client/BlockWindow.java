@@ -11,6 +11,13 @@ public final class BlockWindow implements AutoCloseable {
 
     BlockWindow() {}
 
+    /** Returns a window of blocks on the heap. */
+    public static BlockWindow of(List<Block> blocks) {
+        BlockWindow window = new BlockWindow();
+        window.blocks.addAll(blocks);
+        return window;
+    }
+
     public List<Block> blocks() {
         return blocks;
     }

@@ -25,8 +25,9 @@ public record InlineCopy(@JsonValue byte[] bytes) {
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public InlineCopy {}
 
-    /** Returns all blocks in stored order, or empty unless this is an intact copy of {@code object}. */
-    public Optional<List<Block>> findBlocks(SavedObject object, int objectIndex) {
+    /** Returns the blocks that a {@link BlockReader} would, or empty unless this is an intact copy of {@code object}. */
+    public Optional<List<Block>> findBlocks(ObjectRange range, int partitionStart, int partitionEnd) {
+        SavedObject object = range.object();
         if (bytes.length <= object.sizeBytes()) {
             return Optional.empty();
         }
@@ -37,13 +38,19 @@ public record InlineCopy(@JsonValue byte[] bytes) {
         }
         BlockChecksums checksums = new BlockChecksums(object.attemptId());
         List<Block> blocks = new ArrayList<>();
+        long offset = 0;
         for (int number = 0; number < (bytes.length - object.sizeBytes()) / ObjectIndex.ENTRY_BYTES; number++) {
             BlockEntry entry = index.getEntry(number);
             ByteBuffer data = content.slice((int) index.getOffset(number), entry.sizeBytes());
             if (!checksums.matches(entry, data)) {
                 return Optional.empty();
             }
-            blocks.add(new Block(objectIndex, entry.partition(), entry.rowCount(), data));
+            if (entry.partition() >= partitionStart && entry.partition() < partitionEnd) {
+                if (entry.overlaps(offset, range.byteStart(), range.byteEnd())) {
+                    blocks.add(new Block(range.objectIndex(), offset, entry.partition(), entry.rowCount(), data));
+                }
+                offset += entry.sizeBytes();
+            }
         }
         return Optional.of(blocks);
     }

@@ -1,6 +1,5 @@
 package dev.bobbin.spool.client;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.bobbin.core.error.Failure;
@@ -35,7 +34,7 @@ final class PartitionSizeRequest {
 
     private static final long MAX_INDEX_READ_NANOS = 1_000_000_000;
 
-    private record Lookup(SavedObject object, List<SpoolEndpoint> replicas, List<String> failures) {
+    private record Lookup(int objectIndex, SavedObject object, List<SpoolEndpoint> replicas, List<String> failures) {
         boolean hasShortTimeout() {
             return failures.size() < replicas.size();
         }
@@ -44,33 +43,37 @@ final class PartitionSizeRequest {
     private final SpoolConnections connections;
     private final ReplicaSelector selector;
     private final ScheduledExecutorService scheduler;
+    private final int partitionStart;
     private final long[] sizesBytes;
+    private final List<SavedObject> objects;
+    private final long[] objectSizesBytes;
     private volatile long lastResponseNanos = System.nanoTime();
 
     PartitionSizeRequest(
             SpoolConnections connections,
             ReplicaSelector selector,
             ScheduledExecutorService scheduler,
-            int partitionCount) {
+            List<SavedObject> objects,
+            int partitionStart,
+            int partitionEnd) {
         this.connections = connections;
         this.selector = selector;
         this.scheduler = scheduler;
-        this.sizesBytes = new long[partitionCount];
+        this.objects = objects;
+        this.partitionStart = partitionStart;
+        sizesBytes = new long[partitionEnd - partitionStart];
+        objectSizesBytes = new long[objects.size()];
     }
 
-    CompletableFuture<long[]> start(List<SavedObject> objects) {
+    CompletableFuture<SavedSizes> start() {
         List<Lookup> lookups = new ArrayList<>();
-        for (SavedObject object : objects) {
-            checkArgument(
-                    object.partitionCount() <= sizesBytes.length,
-                    "%s has more than %s partitions",
-                    object,
-                    sizesBytes.length);
+        for (int index = 0; index < objects.size(); index++) {
+            SavedObject object = objects.get(index);
             if (object.sizeBytes() > 0) {
-                lookups.add(new Lookup(object, selector.orderReplicas(object), new ArrayList<>()));
+                lookups.add(new Lookup(index, object, selector.orderReplicas(object), new ArrayList<>()));
             }
         }
-        return requestAll(lookups).thenApply(_ -> sizesBytes);
+        return requestAll(lookups).thenApply(_ -> new SavedSizes(sizesBytes, objectSizesBytes));
     }
 
     private CompletableFuture<Void> requestAll(List<Lookup> lookups) {
@@ -108,10 +111,13 @@ final class PartitionSizeRequest {
 
     /** Returns the lookups that have failed. */
     private CompletableFuture<List<Lookup>> requestNode(SpoolEndpoint node, List<Lookup> lookups) {
-        List<AttemptId> objects =
+        List<AttemptId> attemptIds =
                 lookups.stream().map(lookup -> lookup.object().attemptId()).toList();
         CompletableFuture<Response<PartitionSizes>> request = connections.request(
-                node, new SumPartitionSizes(AttemptIdColumns.of(objects), sizesBytes.length), PartitionSizes.class);
+                node,
+                new SumPartitionSizes(
+                        AttemptIdColumns.of(attemptIds), partitionStart, partitionStart + sizesBytes.length),
+                PartitionSizes.class);
         if (lookups.stream().allMatch(Lookup::hasShortTimeout)) {
             scheduleTimeout(
                     request,
@@ -125,7 +131,7 @@ final class PartitionSizeRequest {
                 return recordFailures(lookups, node, Failure.from(failure).message());
             }
             lastResponseNanos = System.nanoTime();
-            addSizes(response.message().sizesBytes());
+            addSizes(lookups, response.message());
             Set<AttemptId> unavailable = Set.copyOf(response.message().unavailableObjects());
             List<Lookup> failed = lookups.stream()
                     .filter(lookup -> unavailable.contains(lookup.object().attemptId()))
@@ -152,9 +158,12 @@ final class PartitionSizeRequest {
         return lookups;
     }
 
-    private synchronized void addSizes(long[] nodeSizesBytes) {
+    private synchronized void addSizes(List<Lookup> lookups, PartitionSizes nodeSizes) {
+        for (int index = 0; index < lookups.size(); index++) {
+            objectSizesBytes[lookups.get(index).objectIndex()] += nodeSizes.objectSizesBytes()[index];
+        }
         for (int partition = 0; partition < sizesBytes.length; partition++) {
-            sizesBytes[partition] += nodeSizesBytes[partition];
+            sizesBytes[partition] += nodeSizes.sizesBytes()[partition];
         }
     }
 }

@@ -26,10 +26,6 @@ final class ReadAheadBudget {
         readerCount.decrementAndGet();
     }
 
-    boolean canAddReader(long minBytesPerReader) {
-        return totalBytes / (readerCount.get() + 1) >= minBytesPerReader;
-    }
-
     long getBytesPerReader() {
         return (long) (totalBytes / Math.max(minReaderCount, readerCount.get()));
     }

@@ -13,8 +13,10 @@ final class ReadRange {
     /** The heap that a loaded range takes, so that a window of empty ranges is bounded too. */
     private static final long OVERHEAD_BYTES = 384;
 
-    final int objectIndex;
+    final ObjectRange source;
     final SavedObject object;
+    /** The offset of the first entry that the node lists. */
+    final long offset;
     /** Null until a node has sent the object's entries, which also makes {@code sizeBytes} an estimate. */
     final @Nullable List<BlockEntry> entries;
 
@@ -46,9 +48,10 @@ final class ReadRange {
     @Nullable
     ReadRange next;
 
-    ReadRange(int objectIndex, SavedObject object, @Nullable List<BlockEntry> entries, long sizeBytes) {
-        this.objectIndex = objectIndex;
-        this.object = object;
+    ReadRange(ObjectRange source, long offset, @Nullable List<BlockEntry> entries, long sizeBytes) {
+        this.source = source;
+        this.object = source.object();
+        this.offset = offset;
         this.entries = entries;
         this.sizeBytes = sizeBytes;
     }
@@ -86,8 +89,9 @@ final class ReadRange {
         return entries == null ? Integer.MAX_VALUE : entries.getLast().number() + 1;
     }
 
-    /** Inserts ranges of at most {@code maxBytes}, or of one block, for the entries after this range. */
-    void insertAfter(List<BlockEntry> remaining, long maxBytes) {
+    /** Inserts ranges of at most {@code maxBytes}, or of one block, for the entries from {@code startOffset} on. */
+    void insertAfter(List<BlockEntry> remaining, long startOffset, long maxBytes) {
+        long nextOffset = startOffset;
         ReadRange previous = this;
         for (int start = 0; start < remaining.size(); ) {
             int end = start + 1;
@@ -95,7 +99,8 @@ final class ReadRange {
             while (end < remaining.size() && rangeBytes + remaining.get(end).sizeBytes() <= maxBytes) {
                 rangeBytes += remaining.get(end++).sizeBytes();
             }
-            ReadRange range = new ReadRange(objectIndex, object, remaining.subList(start, end), rangeBytes);
+            ReadRange range = new ReadRange(source, nextOffset, remaining.subList(start, end), rangeBytes);
+            nextOffset += rangeBytes;
             range.next = previous.next;
             previous.next = range;
             previous = range;

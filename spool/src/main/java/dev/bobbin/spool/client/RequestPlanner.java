@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * is due, and then for all that it has within {@code readAheadBytes}. {@code journal/read-requests.md} has the measurements.
  */
 final class RequestPlanner {
-    private static final long MIN_READ_AHEAD_BYTES = 8 << 20;
+    static final long MIN_READ_AHEAD_BYTES = 8 << 20;
     /** The fixed cost of such a request is small, so it does not wait until a range is due. */
     private static final long FULL_REQUEST_BYTES = 1 << 20;
 

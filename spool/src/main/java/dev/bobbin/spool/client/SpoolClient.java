@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Writes and reads spool objects. It is thread-safe, never blocks, and lasts as long as its transport. */
 public final class SpoolClient {
@@ -56,8 +57,17 @@ public final class SpoolClient {
 
     /** Returns a reader of the partitions {@code [partitionStart, partitionEnd)}. It starts at its first call. */
     public BlockReader createReader(List<SavedObject> objects, int partitionStart, int partitionEnd) {
+        return createRangeReader(
+                IntStream.range(0, objects.size())
+                        .mapToObj(index -> new ObjectRange(index, objects.get(index)))
+                        .toList(),
+                partitionStart,
+                partitionEnd);
+    }
+
+    public BlockReader createRangeReader(List<ObjectRange> ranges, int partitionStart, int partitionEnd) {
         return new BlockReader(
-                objects,
+                ranges,
                 partitionStart,
                 partitionEnd,
                 readConnections,
@@ -66,9 +76,9 @@ public final class SpoolClient {
                 transport.getScheduler());
     }
 
-    /** Returns whether the memory for reading ahead suffices for a further reader that nobody waits for yet. */
-    public boolean hasSpareReadAhead() {
-        return readAheadBudget.canAddReader(RequestPlanner.MAX_IN_FLIGHT_BYTES);
+    /** Returns the bytes that one reader may hold at present. */
+    public long getReadAheadBytes() {
+        return Math.max(RequestPlanner.MIN_READ_AHEAD_BYTES, readAheadBudget.getBytesPerReader());
     }
 
     /** Returns the concatenated blocks of one partition, such as a result page. */
@@ -84,8 +94,18 @@ public final class SpoolClient {
 
     /** Returns the bytes of each partition, summed over the objects by the nodes that hold them. */
     public CompletableFuture<long[]> sumPartitionSizes(List<SavedObject> objects, int partitionCount) {
-        return new PartitionSizeRequest(readConnections, replicaSelector, transport.getScheduler(), partitionCount)
-                .start(objects);
+        return fetchSizes(objects, 0, partitionCount).thenApply(SavedSizes::byPartition);
+    }
+
+    public CompletableFuture<SavedSizes> fetchSizes(List<SavedObject> objects, int partitionStart, int partitionEnd) {
+        return new PartitionSizeRequest(
+                        readConnections,
+                        replicaSelector,
+                        transport.getScheduler(),
+                        objects,
+                        partitionStart,
+                        partitionEnd)
+                .start();
     }
 
     /** Sends from another thread, because the caller may hold the lock of a reader. */

@@ -74,13 +74,15 @@ public sealed interface SpoolDataMessage {
     /**
      * Asks for index entries in the partitions, and for as many of their blocks as fit {@code maxBytes}. Range {@code i} is
      * the blocks {@code [blockStarts[i], blockEnds[i])} of object {@code i}, which must have the content checksum
-     * {@code checksums[i]}.
+     * {@code checksums[i]}. The payload omits its blocks outside {@code [byteStarts[i], byteEnds[i])}, which count the bytes of its entries.
      */
     record ReadBlocks(
             AttemptIdColumns objects,
             long[] checksums,
             int[] blockStarts,
             int[] blockEnds,
+            long[] byteStarts,
+            long[] byteEnds,
             int partitionStart,
             int partitionEnd,
             long maxBytes)
@@ -89,7 +91,9 @@ public sealed interface SpoolDataMessage {
             checkArgument(
                     checksums.length == objects.size()
                             && blockStarts.length == objects.size()
-                            && blockEnds.length == objects.size(),
+                            && blockEnds.length == objects.size()
+                            && byteStarts.length == objects.size()
+                            && byteEnds.length == objects.size(),
                     "Expected %s ranges",
                     objects.size());
         }
@@ -104,21 +108,26 @@ public sealed interface SpoolDataMessage {
      * Answers {@link ReadBlocks}.
      *
      * @param entries the index entries of all ranges, of which each has {@code entryCounts[i]}
-     * @param includedCounts the number of each range's leading entries whose blocks are in the payload
+     * @param includedCounts the number of each range's blocks in the payload, which are the first ones that overlap its bytes
      * @param failures by range index; a failed range has no blocks in the payload
      */
     record Blocks(byte[] entries, int[] entryCounts, int[] includedCounts, Map<Integer, Failure> failures)
             implements SpoolDataMessage {}
 
-    record SumPartitionSizes(AttemptIdColumns objects, int partitionCount) implements ReadRequest {
+    record SumPartitionSizes(AttemptIdColumns objects, int partitionStart, int partitionEnd) implements ReadRequest {
         @Override
         public QueryId getQueryId() {
             return objects.queryId();
         }
     }
 
-    /** @param unavailableObjects those that are not part of the sum */
-    record PartitionSizes(long[] sizesBytes, List<AttemptId> unavailableObjects) implements SpoolDataMessage {}
+    /**
+     * The bytes of the requested partitions, by partition and by object.
+     *
+     * @param unavailableObjects those that are not part of the sums
+     */
+    record PartitionSizes(long[] sizesBytes, long[] objectSizesBytes, List<AttemptId> unavailableObjects)
+            implements SpoolDataMessage {}
 
     /** Asks for raw bytes of an open or sealed object. */
     record ReadData(AttemptId attemptId, long offset, int sizeBytes) implements ReadRequest {

@@ -8,6 +8,11 @@ import java.util.List;
 public record BlockEntry(int number, int partition, int sizeBytes, int rowCount, int checksum) {
     private static final int ENCODED_BYTES = 5 * Integer.BYTES;
 
+    /** Returns whether the block, if it is at {@code offset}, has a byte in {@code [byteStart, byteEnd)}. An empty one counts as one byte. */
+    public boolean overlaps(long offset, long byteStart, long byteEnd) {
+        return offset < byteEnd && offset + Math.max(1, sizeBytes) > byteStart;
+    }
+
     public static byte[] encodeAll(List<BlockEntry> entries) {
         ByteBuffer buffer = ByteBuffer.allocate(entries.size() * ENCODED_BYTES);
         for (BlockEntry entry : entries) {

@@ -83,16 +83,21 @@ final class BlockResponse {
                 request.blockStarts()[range],
                 request.blockEnds()[range]);
         List<ByteRange> included = new ArrayList<>(1);
+        long[] listedBytes = {0};
+        boolean[] full = {false};
         replica.visitBlocks(selection, (entry, offset) -> {
-            if (includedCounts[range] == entryCounts[range]
-                    && includedBytes + entry.sizeBytes() <= request.maxBytes()) {
-                includedCounts[range]++;
-                includedBytes += entry.sizeBytes();
-                long start = !included.isEmpty() && included.getLast().getEnd() == offset
-                        ? included.removeLast().offset()
-                        : offset;
-                included.add(new ByteRange(start, offset + entry.sizeBytes() - start));
+            if (entry.overlaps(listedBytes[0], request.byteStarts()[range], request.byteEnds()[range])) {
+                full[0] |= includedBytes + entry.sizeBytes() > request.maxBytes();
+                if (!full[0]) {
+                    includedCounts[range]++;
+                    includedBytes += entry.sizeBytes();
+                    long start = !included.isEmpty() && included.getLast().getEnd() == offset
+                            ? included.removeLast().offset()
+                            : offset;
+                    included.add(new ByteRange(start, offset + entry.sizeBytes() - start));
+                }
             }
+            listedBytes[0] += entry.sizeBytes();
             entryCounts[range]++;
             entries.add(entry);
         });

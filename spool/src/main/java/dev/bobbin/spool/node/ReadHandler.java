@@ -1,6 +1,7 @@
 package dev.bobbin.spool.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkPositionIndexes;
 
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
@@ -100,32 +101,36 @@ final class ReadHandler implements MessageHandler<SpoolDataMessage> {
         return payload.add(replica, List.of(range)).build();
     }
 
-    /** Adds nothing if the index turns out to be corrupt. */
-    private static long[] addPartitionSizes(StoredReplica replica, long[] sizesBytes) throws IOException {
-        List<BlockEntry> entries = new ArrayList<>(replica.getHeader().blockCount());
-        replica.visitBlocks(IndexSummary.Selection.ALL, (entry, _) -> entries.add(entry));
+    /** Returns the sum of what it has added. It adds nothing if the index turns out to be corrupt. */
+    private static long addPartitionSizes(StoredReplica replica, int partitionStart, long[] sizesBytes)
+            throws IOException {
+        List<BlockEntry> entries = new ArrayList<>();
+        replica.visitBlocks(
+                new IndexSummary.Selection(partitionStart, partitionStart + sizesBytes.length, 0, Integer.MAX_VALUE),
+                (entry, _) -> entries.add(entry));
+        long totalBytes = 0;
         for (BlockEntry entry : entries) {
-            sizesBytes[entry.partition()] += entry.sizeBytes();
+            sizesBytes[entry.partition() - partitionStart] += entry.sizeBytes();
+            totalBytes += entry.sizeBytes();
         }
-        return sizesBytes;
+        return totalBytes;
     }
 
     private PartitionSizes sumPartitionSizes(SumPartitionSizes request) {
-        checkArgument(
-                request.partitionCount() <= MAX_PARTITION_COUNT,
-                "partitionCount %s exceeds %s",
-                request.partitionCount(),
-                MAX_PARTITION_COUNT);
-        long[] sizesBytes = new long[request.partitionCount()];
+        checkPositionIndexes(request.partitionStart(), request.partitionEnd(), MAX_PARTITION_COUNT);
+        long[] sizesBytes = new long[request.partitionEnd() - request.partitionStart()];
+        long[] objectSizesBytes = new long[request.objects().size()];
         List<AttemptId> unavailableObjects = new ArrayList<>();
-        for (AttemptId attemptId : request.objects().toList()) {
+        for (int index = 0; index < objectSizesBytes.length; index++) {
+            AttemptId attemptId = request.objects().get(index);
             try {
-                store.readReplica(attemptId, replica -> addPartitionSizes(replica, sizesBytes));
+                objectSizesBytes[index] = store.readReplica(
+                        attemptId, replica -> addPartitionSizes(replica, request.partitionStart(), sizesBytes));
             } catch (BobbinException unavailable) {
                 unavailableObjects.add(attemptId);
             }
         }
-        return new PartitionSizes(sizesBytes, unavailableObjects);
+        return new PartitionSizes(sizesBytes, objectSizesBytes, unavailableObjects);
     }
 
     private Payload readData(ReadData request, Connection<?> connection) throws IOException {

@@ -43,14 +43,14 @@ class RequestPlannerTest {
                 for (List<ReadRange> request : sendRequests(round)) {
                     requestCount++;
                     heldBytes += request.size() * rangeBytes;
-                    freedBytesByIndex[request.getLast().objectIndex] += request.size() * rangeBytes;
+                    freedBytesByIndex[request.getLast().source.objectIndex()] += request.size() * rangeBytes;
                 }
                 round.forEach(planner::releaseInFlightBytes);
             }
             assertThat(head.requestCount).isEqualTo(1);
             planner.recordDelivery(head.getMemoryBytes());
             peakBytes = Math.max(peakBytes, heldBytes);
-            heldBytes -= freedBytesByIndex[head.objectIndex];
+            heldBytes -= freedBytesByIndex[head.source.objectIndex()];
         }
         assertThat(requestCount).isLessThanOrEqualTo(maxRequestCount);
         assertThat(peakBytes).isLessThan(DIRECT_MEMORY_BYTES / 5);
@@ -121,7 +121,7 @@ class RequestPlannerTest {
                     1,
                     1,
                     0);
-            ReadRange range = new ReadRange(index, object, null, rangeBytes);
+            ReadRange range = new ReadRange(new ObjectRange(index, object), 0, null, rangeBytes);
             if (index > 0) {
                 ranges.getLast().next = range;
             }
