@@ -37,6 +37,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Planning
 
 - [The analyzer](analyzer.md)
+- [A list of allowed uses for restricted tables in rules and views](restricted-tables-in-rules.md)
 - [The optimizer does not use Calcite](optimizer-without-calcite.md)
 - [Cardinality estimates](cardinality-estimates.md)
 - [Statistics without ANALYZE](table-statistics.md)

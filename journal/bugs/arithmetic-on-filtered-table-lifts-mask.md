@@ -13,9 +13,6 @@
 - **Failed attempt:** The same check for views denied the first case of the test below. It also denied 3 of the 18 harmless views of
   `viewThatExcludesNothingByAFilteredTableIsApplied`, such as `sum(x) / count(*)` over a join. `price * coalesce(discount, 1)` and
   `salary * coalesce(factor, 1)` have one form, and only their author knows that the second hides a value. A view has no `mask_environment` as a remedy.
-- **Still open:** Such a view, one that overrides a value by `max_by`, and a lower bound on a sum of signed values.
-  `RuleMeaningTest.valueThatIsComputedFromAFilteredTableShowsNoMoreOfADeniedTable` is expected to fail. So is `maskThatACountASumOrAMaximumCanLiftIsRefused`:
-  a mask's sum or maximum counts as showing less, and its boolean calls as conditions. The first version denied such lengths, and with them every mask
-  that takes the user's best grant.
+- **Closed later** by [a list of allowed uses](../restricted-tables-in-rules.md): such a view, one that overrides a value by `max_by`, a lower bound on a sum of signed values, and a mask's sum, maximum or boolean call.
 - **Cost:** Another harmless mask of this form, such as a factor that grows with the user's grants or the best grant by `max_by`, needs a `mask_environment`.
 - **Test:** `RuleMeaningTest.maskMustNotShowMoreBecauseOfAFilteredTable`.

@@ -11,8 +11,7 @@
 - **Failed attempt:** Denying the match for every chosen value made the test below pass. It also denied the usual view of change data, which joins the latest
   version of each row to a dimension by a foreign key, and which a tester had [reported before](harmless-view-of-filtered-table-is-refused.md). That view
   is harmless if the filter keeps all versions of a row or none, and only the data shows that.
-- **Still open:** A view or a rule that first selects the latest rows of a filtered or readable table in such a way, and then matches their values with a denied table.
-  `RuleMeaningTest.latestRowOfAFilteredTableSelectsNoOtherRowOfADeniedTable` and `matchWithAValueOfTheLatestRowIsRefused` are expected to fail.
+- **Closed later** by [a list of allowed uses](../restricted-tables-in-rules.md): a text that first selects the latest rows of a filtered table, and then matches their values with a denied table.
 - **Cost:** `tenant = (SELECT max(tenant) FROM tenants)`, which relies on a filter that leaves one row, must become an `IN`.
 - **Test:** `RuleMeaningTest.exclusionByAValueOfARestrictedTableIsRefused`, `viewThatCanShowMoreBecauseOfAFilteredTableIsRefused` and
-  `maximumMaySelectTheRowsOfItsOwnTableThroughADeniedView`.
+  `latestRowOfAFilteredTableSelectsNoOtherRowOfADeniedTable`.

@@ -18,8 +18,8 @@
   its tables still read it. Such a read loads the metadata of the view's Iceberg tables once more; not timed.
 - **Failed attempt:** Denying every such view with an outer name closes the leak. But it denied 5 of the 22 TPC-H queries and 2 of the 103 TPC-DS texts,
   stored as views of denied tables, and 10 of the 11 ordinary correlations of the test. The present check denies none of them.
-- **Still open:** A sub-query that compared two of its own columns, such as `home = region`, becomes a valid correlation when it loses one. Only a
+- **Closed later** by [refusing every unqualified name](../restricted-tables-in-rules.md#views-without-recorded-names): A sub-query that compared two of its own columns, such as `home = region`, becomes a valid correlation when it loses one. Only a
   schema history shows that, which a table of another format, a view or a recreated table lacks. A column that a sub-query's table gains leaves no outer name at all, so the
   text equals that of any uncorrelated view.
-  `EarlierViewTest.comparedColumnThatIsLostWithoutAHistoryDoesNotOpenTheView` and `addedColumnDoesNotOpenTheView` are expected to fail.
+  `EarlierViewTest.comparedColumnThatIsLostWithoutAHistoryDoesNotOpenTheView` and `addedColumnDoesNotOpenTheView` show both.
 - **Test:** `RuleMeaningTest.conditionWithADeniedRenamedOrFilteredInputIsRefused` and `EarlierViewTest`.

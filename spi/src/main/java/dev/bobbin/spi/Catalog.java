@@ -8,7 +8,6 @@ import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 
 /** A source of tables. It is thread-safe. Schema, table and column names are lower case. */
@@ -54,11 +53,6 @@ public interface Catalog {
     /** Returns what SHOW CREATE TABLE prints, or nothing if the table does not exist. */
     default Optional<TableDefinition> findTableDefinition(Session session, String schema, String table) {
         return findTable(session, schema, table).map(found -> TableDefinition.ofColumns(found.getColumns()));
-    }
-
-    /** Returns the lower-case names that only earlier versions of the table have as columns, as far as the catalog knows them. */
-    default Set<String> listRemovedColumns(String schema, String table) {
-        return Set.of();
     }
 
     /** Returns what {@link Table#findOriginalName} and {@link Table#listAncestors} would. A catalog whose tables have either overrides this. */

@@ -15,7 +15,6 @@ import dev.bobbin.spi.View;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.write.WritableCatalog;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +40,7 @@ class EarlierViewTest {
             ]}""";
     private static final Session OWNER = Session.of("owner", "lake", "hr", 0);
     private static final Session ANN = Session.of("ann", "lake", "hr", 0);
-    private static final String REMEDY = "Replace that view, or qualify the name";
+    private static final String REMEDY = "Replace that view, or qualify each name";
     private static final String RENAME = "ALTER TABLE readers RENAME COLUMN region TO area";
     private static final String CONSTANT_TEST = "EXISTS (SELECT 1 FROM readers WHERE name = 'ann' AND region = 'EU')";
     private static final String COLUMN_TEST = "EXISTS (SELECT 1 FROM readers WHERE home = region)";
@@ -84,7 +83,7 @@ class EarlierViewTest {
     @ValueSource(strings = {CONSTANT_TEST, COLUMN_TEST})
     void renamedColumnDoesNotOpenTheView(String condition) {
         createView("contracts", condition);
-        assertThat(readRows("TABLE earlier", ANN)).isEmpty();
+        assertThat(readRows("TABLE earlier", OWNER)).isEmpty();
         executeAll(RENAME);
 
         assertThatThrownBy(() -> readRows("TABLE earlier", ANN)).hasMessageContainingAll("Access Denied", REMEDY);
@@ -101,14 +100,13 @@ class EarlierViewTest {
             })
     void columnThatIsLostWithoutAHistoryDoesNotOpenTheView(String condition) {
         createView("contracts", condition);
-        assertThat(readRows("TABLE earlier", ANN)).isEmpty();
+        assertThat(readRows("TABLE earlier", OWNER)).isEmpty();
         recreateReadersWithoutRegion();
 
         assertThatThrownBy(() -> readRows("TABLE earlier", ANN)).hasMessageContainingAll("Access Denied", REMEDY);
     }
 
     @Test
-    @ExpectedFailure("renamed-lookup-column-opened-filter")
     void comparedColumnThatIsLostWithoutAHistoryDoesNotOpenTheView() {
         createView("contracts", COLUMN_TEST);
         recreateReadersWithoutRegion();
@@ -117,7 +115,6 @@ class EarlierViewTest {
     }
 
     @Test
-    @ExpectedFailure("renamed-lookup-column-opened-filter")
     void addedColumnDoesNotOpenTheView() {
         executeAll("CREATE TABLE opt_outs (code) AS VALUES 'EU'");
         createView("contracts", "NOT EXISTS (SELECT 1 FROM opt_outs WHERE code = region)");
@@ -148,19 +145,30 @@ class EarlierViewTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "EXISTS (SELECT 1 FROM areas WHERE area = region AND name = 'ann')",
-                "EXISTS (SELECT 1 FROM areas WHERE lower(region) = lower(area) AND price BETWEEN low AND 9)",
-                "EXISTS (SELECT 1 FROM areas WHERE contains(ARRAY[area], region))",
-                "EXISTS (SELECT 1 FROM areas WHERE any_match(ARRAY[area], a -> a = region))",
+                "EXISTS (SELECT 1 FROM areas WHERE area = region)",
+                "region IN (SELECT area FROM areas)",
+                "EXISTS (SELECT 1 FROM areas a WHERE any_match(ARRAY[a.area], x -> x = region))",
                 "EXISTS (SELECT 1 FROM areas a JOIN areas b ON b.area = region)",
-                "EXISTS (SELECT 1 FROM areas GROUP BY name HAVING sum(low) < price)",
-                "EXISTS (SELECT 1 FROM areas WHERE c.region = 'EU')",
-                "EXISTS (SELECT 1 FROM UNNEST(ARRAY['EU']) g(name) WHERE name = region)",
-                "EXISTS (SELECT 1 FROM areas WHERE low <= (SELECT max(a.low) FROM areas a WHERE a.area = region))",
-                "5 = (SELECT max(low * price) FROM areas)",
+                "EXISTS (SELECT 1 FROM areas c WHERE c.low = 1)",
                 "5 = (SELECT price * count(*) FROM areas)"
             })
-    void correlationWithoutAQualifierKeepsWorking(String condition) {
+    void unqualifiedNameInASubqueryEndsTheDefinersRights(String condition) {
+        executeAll("CREATE TABLE areas (name, area, low) AS VALUES ('ann', 'EU', 1)");
+        createView("contracts", condition);
+
+        assertThatThrownBy(() -> readRows("TABLE earlier", ANN)).hasMessageContainingAll("Access Denied", REMEDY);
+        assertThat(readRows("TABLE earlier", OWNER)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "price = 5",
+                "region IN (SELECT a.area FROM areas a)",
+                "EXISTS (SELECT 1 FROM areas WHERE areas.area = c.region AND any_match(ARRAY[areas.low], x -> x = 1))",
+                "5 = (SELECT max(a.low * c.price) FROM areas a)"
+            })
+    void qualifiedNamesKeepTheDefinersRights(String condition) {
         executeAll("CREATE TABLE areas (name, area, low) AS VALUES ('ann', 'EU', 1)");
         createView("contracts", condition);
 

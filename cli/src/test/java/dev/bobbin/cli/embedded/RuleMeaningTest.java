@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Neither the restricted user's session, nor another rule, nor a rename changes which rows a row filter or a view of a denied table hides. */
 class RuleMeaningTest {
     private static final String NO_RULE = "{\"table\": \"unused\", \"access\": \"none\"}";
+    private static final String RESTRICTED_USE = "uses a table that has a row filter or a mask for the user";
     private static final Session OWNER = Session.of("owner", "lake", "hr", 0);
     private static final Session ANN = createSession("Europe/Berlin", "en-US", Map.of());
     private static final Session FOREIGN_SESSION = createSession("Asia/Tokyo", "de-DE", Map.of());
@@ -71,6 +72,7 @@ class RuleMeaningTest {
                         "CREATE TABLE areas (name, area) AS VALUES ('ann', 'EU')",
                         "CREATE TABLE canceled (code, note) AS VALUES ('US', 'EU')",
                         "CREATE TABLE blocked (code) AS VALUES 'EU'",
+                        "CREATE TABLE grades (code, grade) AS VALUES ('EU', 1), ('EU', 2), ('US', 1)",
                         "CREATE VIEW file_counts AS SELECT record_count FROM \"contracts$files\"",
                         "CREATE VIEW all_members AS SELECT * FROM members",
                         "CREATE VIEW member_names AS WITH m AS (SELECT * FROM members) SELECT name FROM m",
@@ -193,10 +195,7 @@ class RuleMeaningTest {
                 "SELECT from_unixtime(0) x, region FROM contracts ORDER BY region LIMIT 10",
                 "SELECT DISTINCT date(signed AT LOCAL) x FROM contracts UNION ALL SELECT current_date",
                 "SELECT max(from_unixtime(length(region))) x FROM contracts",
-                "SELECT IF(date(signed) < current_date, 'past', 'future') x FROM contracts",
-                "SELECT region, code FROM contracts LEFT JOIN blocked ON code = region",
-                "SELECT region, coalesce(code, 'none') x, IF(code IS NULL, 'no', 'yes') y FROM contracts LEFT JOIN blocked ON code = region",
-                "SELECT region, count(*) / nullif(count(code), 0) x FROM contracts LEFT JOIN blocked ON code = region GROUP BY 1"
+                "SELECT IF(date(signed) < current_date, 'past', 'future') x FROM contracts"
             })
     void viewFormatsItsColumnsForTheSession(String query) {
         assertThatCode(() -> planStatement(NO_RULE, createViewOf(query), FOREIGN_SESSION))
@@ -235,43 +234,111 @@ class RuleMeaningTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT coalesce(lag(signed) OVER (ORDER BY signed), signed) x FROM contracts JOIN blocked ON code = region",
-                "SELECT coalesce(lag(code) OVER (ORDER BY signed), code) x FROM contracts JOIN blocked ON code = region",
-                "WITH w AS (SELECT signed, lead(signed) OVER (ORDER BY signed) later FROM contracts JOIN blocked ON code = region) SELECT coalesce(later, signed) x FROM w",
-                "SELECT coalesce(max(region) FILTER (WHERE code > 'A'), min(region)) x FROM contracts JOIN blocked ON code = region",
-                "SELECT * FROM (SELECT * FROM contracts JOIN blocked ON code = region ORDER BY signed LIMIT 10) WHERE code <> 'US' AND year(signed) > 2000",
-                "SELECT * FROM (SELECT * FROM contracts JOIN blocked ON code = region ORDER BY signed LIMIT 1) WHERE code <> 'US'",
-                "SELECT count(*) x FROM (SELECT * FROM contracts JOIN blocked ON code = region ORDER BY signed LIMIT 10) WHERE code <> 'US'",
-                "SELECT signed FROM contracts JOIN (SELECT code FROM blocked ORDER BY code LIMIT 10) ON code = region WHERE code <> 'US'",
-                "SELECT signed, n FROM contracts LEFT JOIN (SELECT code, row_number() OVER (PARTITION BY code) n FROM blocked) ON code = region AND n = 1",
-                "SELECT signed FROM contracts JOIN (SELECT code FROM (SELECT code, row_number() OVER (PARTITION BY code) n FROM blocked) WHERE n = 1) ON code = region",
-                "SELECT IF(code IS NULL, NULL, signed) x FROM contracts LEFT JOIN blocked ON code = region",
-                "SELECT signed FROM contracts LEFT JOIN blocked ON code = region WHERE cardinality(filter(ARRAY[region], r -> r = code)) > 0",
-                "SELECT signed FROM contracts LEFT JOIN blocked ON code = region WHERE none_match(ARRAY[region], r -> r = code)",
-                "SELECT signed FROM contracts LEFT JOIN blocked ON code = region WHERE cardinality(filter(split(code, ','), c -> c = region)) = 0",
-                "SELECT signed, rank() OVER (ORDER BY note) n FROM contracts, canceled",
-                "SELECT signed FROM contracts JOIN (WITH RECURSIVE t(c) AS (SELECT code FROM blocked UNION ALL SELECT b.code FROM blocked b JOIN t ON b.code < t.c) SELECT c FROM t) ON c = region",
-                "SELECT region FROM blocked b(region) FULL JOIN contracts USING (region) FULL JOIN areas a(name, region) USING (region)",
-                "SELECT signed FROM contracts JOIN blocked ON code = region ORDER BY code FETCH FIRST 1 ROW WITH TIES",
-                "SELECT signed FROM contracts LEFT JOIN blocked ON code = region WHERE code NOT IN ('XX', 'YY')",
-                "SELECT signed FROM contracts LEFT JOIN blocked ON code = region WHERE code NOT BETWEEN 'A' AND 'C'",
-                "SELECT signed FROM contracts LEFT JOIN blocked ON code = region JOIN areas ON (code, 1) = (area, length(name))",
-                "SELECT signed FROM contracts JOIN blocked ON code = region GROUP BY 1 HAVING round(sum(length(code) * 1e0), 2) > 5",
-                "SELECT IF(NOT EXISTS (SELECT 1 FROM blocked), '***', region) x FROM contracts",
-                "SELECT IF(sum(year(signed)) > sum(length(region)), max(signed)) x, coalesce(max(region), CAST(min(signed) AS varchar)) y FROM contracts JOIN blocked ON code = region",
-                "SELECT IF(count(*) = 0, 0, sum(year(signed)) / count(*)) x, IF(count(*) >= 5, max(signed)) y FROM contracts JOIN blocked ON code = region",
-                "SELECT signed FROM (SELECT code, row_number() OVER (PARTITION BY k ORDER BY code) n FROM (SELECT length(code) k, code FROM blocked)) LEFT JOIN contracts ON region = code WHERE n = 1",
-                "SELECT IF(sum(length(code)) > max(year(signed)), sum(length(code)) - max(year(signed)), 0) x FROM contracts JOIN blocked ON code = region",
-                "SELECT IF(count(code) < 5, NULL, max(signed)) x FROM contracts JOIN blocked ON code = region",
-                "SELECT IF(avg(length(code)) = 0, NULL, sum(year(signed)) / avg(length(code))) x FROM contracts JOIN blocked ON code = region"
+                "SELECT region, grade FROM contracts JOIN grades ON code = region",
+                "SELECT region, grade FROM contracts, grades WHERE code >= region ORDER BY grade",
+                "SELECT region, grade FROM grades g(region, grade) JOIN contracts USING (region)",
+                "SELECT region, grade FROM grades LEFT JOIN contracts ON code = region",
+                "SELECT name, grade FROM areas RIGHT JOIN (contracts JOIN grades ON code = region) ON area = region",
+                "SELECT region, grade FROM contracts, LATERAL (SELECT grade FROM grades WHERE code = region)",
+                "SELECT n, grade FROM (SELECT region, count(*) n FROM contracts GROUP BY 1) JOIN grades ON code = region",
+                "SELECT DISTINCT region, IF(grade = 1, signed) x FROM contracts JOIN grades ON code = region",
+                "SELECT region, n FROM contracts, grades, UNNEST(sequence(1, grade)) u(n)",
+                "SELECT region FROM contracts UNION SELECT code FROM grades",
+                "WITH g AS (TABLE grades) SELECT n FROM contracts, UNNEST(ARRAY[0, 1, 2]) u(n) WHERE n = 0 OR n IN (SELECT grade FROM g)",
+                "SELECT n FROM contracts, UNNEST(ARRAY[1, 2]) u(n) WHERE EXISTS (SELECT * FROM grades WHERE code = region AND grade = n)"
             })
-    void viewThatExcludesNothingByAFilteredTableIsApplied(String query) {
-        assertThatCode(() -> readRows(NO_RULE, createViewOf(query), ANN)).doesNotThrowAnyException();
+    void filteredTableMayRestrictTheRowsOfAView(String query) {
+        List<List<Value>> allRows = runner.execute(query, OWNER).rows();
+        List<List<Value>> rows = readRows(
+                "{\"table\": \"grades\", \"access\": \"read\", \"filter\": \"grade = 2\"}", createViewOf(query), ANN);
+
+        assertThat(rows).isNotEmpty().hasSizeLessThan(allRows.size()).isSubsetOf(allRows);
+    }
+
+    @Test
+    void viewMayReturnAMaskedColumnAndAggregateTheOthers() {
+        assertThat(readRows(NO_RULE, createViewOf("SELECT note || '!' x FROM contracts, canceled"), ANN))
+                .containsExactly(List.of(Value.of("!")));
+        assertThat(readRows(NO_RULE, createViewOf("SELECT count(code) n FROM contracts, canceled"), ANN))
+                .containsExactly(List.of(Value.of(1)));
+    }
+
+    @Test
+    void ruleMayRestrictAViewThatAggregatesAFilteredTable() {
+        runner.execute("CREATE VIEW grade_counts AS SELECT code, count(*) n FROM grades GROUP BY 1", OWNER);
+        String rule = "{\"table\": \"grade.*\", \"access\": \"read\", \"filter\": \"code = 'EU'\"}";
+
+        assertThat(readRows(rule, "SELECT n FROM grade_counts", ANN)).containsExactly(List.of(Value.of(2)));
+    }
+
+    @Test
+    void ruleOfAViewOfADeniedTableCannotTestAMaskedColumn() {
+        runner.execute("CREATE VIEW notes AS SELECT signed, note FROM contracts, canceled", OWNER);
+        String rule = "{\"table\": \"notes\", \"access\": \"read\", \"filter\": \"note <> 'EU'\"}";
+
+        assertThatThrownBy(() -> planStatement(rule, "TABLE notes", ANN))
+                .hasMessageContainingAll(RESTRICTED_USE, "masked column", "filter_environment");
+    }
+
+    @Test
+    void environmentOfARuleLiftsTheRestrictionOfItsTables() {
+        String filter = """
+                {"table": "invoices", "access": "read", "filter": "region NOT IN (TABLE blocked)", "filter_environment": {"user": "owner"}}""";
+        String mask = """
+                {"table": "invoices", "access": "read", "columns": [
+                  {"name": "region", "mask": "IF(EXISTS (TABLE blocked), '*', region)", "mask_environment": {"user": "owner"}}]}""";
+
+        assertThat(readRows(filter, "TABLE invoices", ANN)).isEmpty();
+        assertThat(readRows(mask, "SELECT region FROM invoices", ANN)).containsExactly(List.of(Value.of("*")));
+    }
+
+    @Test
+    void viewEnvironmentLiftsRestrictionsOnlyInAViewOfThatOwner() {
+        String rule = "{\"table\": \"counts.*\", \"access\": \"read\", \"view_environment\": {\"user\": \"%s\"}}";
+        String ownerRule = rule.formatted("owner");
+        String query = "SELECT count(*) n FROM contracts JOIN blocked ON code = region";
+        runner.execute("CREATE VIEW counts AS " + query, OWNER);
+        runner.execute("CREATE VIEW counts_nested AS " + createViewOf("SELECT count(*) n FROM blocked"), OWNER);
+        runner.execute("CREATE VIEW counts_invoker SECURITY INVOKER AS SELECT count(*) n FROM blocked", OWNER);
+        runner.execute("CREATE VIEW counts_of_ann AS SELECT count(*) n FROM blocked", ANN);
+
+        assertThat(readRows(ownerRule, "SELECT n, (SELECT count(*) FROM blocked) FROM counts", ANN))
+                .containsExactly(List.of(Value.of(1), Value.of(0)));
+        for (String view : List.of("counts_nested", "counts_invoker", "counts_of_ann")) {
+            assertThat(readRows(ownerRule, "TABLE " + view, ANN)).containsExactly(List.of(Value.of(0)));
+        }
+        // The owner of this view may not write the table.
+        assertThat(readRows(rule.formatted("ann"), "TABLE counts_of_ann", ANN)).containsExactly(List.of(Value.of(0)));
+        assertThatThrownBy(() -> planStatement(rule.formatted("bob"), "TABLE counts", ANN))
+                .hasMessageContainingAll(RESTRICTED_USE, "an aggregation", "view_environment");
+    }
+
+    @Test
+    void viewEnvironmentProtectsTheRowsThatItsViewHides() throws IOException {
+        String rule = "{\"table\": \"lifted.*\", \"access\": \"read\", \"view_environment\": {\"user\": \"owner\"}}";
+        runner.execute("CREATE VIEW lifted AS SELECT code FROM blocked WHERE code <> 'US'", OWNER);
+        runner.execute("CREATE VIEW lifted_exclusion AS TABLE blocked EXCEPT " + createViewOf("TABLE blocked"), OWNER);
+
+        assertThat(((PlannedStatement.Query) planStatement(rule, "TABLE lifted", ANN)).readsHiddenRows())
+                .isTrue();
+        assertThatThrownBy(() -> planStatement(rule, "TABLE lifted_exclusion", ANN))
+                .hasMessageContaining(RESTRICTED_USE);
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT region, code FROM contracts LEFT JOIN blocked ON code = region",
+                "SELECT region, code FROM blocked RIGHT JOIN contracts ON code = region",
+                "SELECT count(*) n FROM contracts JOIN blocked ON code = region",
+                "SELECT signed FROM contracts JOIN blocked ON code = region LIMIT 1",
+                "SELECT signed FROM contracts JOIN blocked ON code = region OFFSET 1",
+                "SELECT region FROM contracts INTERSECT TABLE blocked",
+                "SELECT substr(region, 1, length(note)) x FROM contracts, canceled",
+                "SELECT substr(a, 1, length(b)) x FROM (SELECT region a, note b FROM contracts, canceled UNION ALL SELECT note, code FROM canceled)",
+                "SELECT max_by(region, note) x FROM contracts, canceled",
+                "SELECT signed FROM contracts, canceled ORDER BY note LIMIT 1",
+                "SELECT signed FROM contracts, canceled, UNNEST(split(note, ',')) u(part)",
                 "SELECT coalesce(lag(code) OVER (ORDER BY signed), region) x FROM contracts LEFT JOIN blocked ON code = region",
                 "SELECT coalesce(max(code), max(region)) x FROM contracts LEFT JOIN blocked ON code = region GROUP BY signed",
                 "SELECT coalesce(code, region) x FROM (SELECT * FROM contracts LEFT JOIN blocked ON code = region ORDER BY signed LIMIT 9)",
@@ -330,20 +397,10 @@ class RuleMeaningTest {
                 "SELECT name FROM contracts LEFT JOIN (SELECT * FROM areas WHERE area NOT IN (SELECT code FROM blocked)) ON area = region"
             })
     void viewThatCanShowMoreBecauseOfAFilteredTableIsRefused(String query) {
-        assertThatThrownBy(() -> planStatement(NO_RULE, createViewOf(query), ANN))
-                .hasMessageContaining("excludes rows");
+        assertViewIsRefused(NO_RULE, createViewOf(query));
     }
 
     @Test
-    void maximumMaySelectTheRowsOfItsOwnTableThroughADeniedView() {
-        runner.execute("CREATE VIEW staging.codes AS TABLE blocked", OWNER);
-        String view = createViewOf("SELECT code FROM staging.codes WHERE code = (SELECT max(code) FROM staging.codes)");
-
-        assertThat(readRows(NO_RULE, view, ANN)).isEmpty();
-    }
-
-    @Test
-    @ExpectedFailure("latest-filtered-row-widens-view")
     void latestRowOfAFilteredTableSelectsNoOtherRowOfADeniedTable() {
         runner.execute("CREATE TABLE moves (id, day, code) AS VALUES (1, 1, 'EU'), (1, 2, 'US')", OWNER);
         String view = createViewOf("""
@@ -351,11 +408,10 @@ class RuleMeaningTest {
                 JOIN contracts ON region = code WHERE n = 1""");
         String rule = "{\"table\": \"moves\", \"access\": \"read\", \"filter\": \"code = 'EU'\"}";
 
-        assertFilterShowsNoMore(rule, view);
+        assertViewIsRefused(rule, view);
     }
 
     @ParameterizedTest
-    @ExpectedFailure("latest-filtered-row-widens-view")
     @ValueSource(
             strings = {
                 "region = (SELECT code FROM blocked ORDER BY length(code) LIMIT 1)",
@@ -363,11 +419,10 @@ class RuleMeaningTest {
                 "region IN (SELECT a.area FROM areas a WHERE a.area = (SELECT max(b.code) FROM blocked b))"
             })
     void matchWithAValueOfTheLatestRowIsRefused(String condition) {
-        assertConditionIsRefused(condition, ANN, "excludes rows");
+        assertConditionIsRefused(condition, ANN, RESTRICTED_USE);
     }
 
     @ParameterizedTest
-    @ExpectedFailure("arithmetic-on-filtered-table-lifts-mask")
     @ValueSource(
             strings = {
                 "SELECT substr(region, 1, coalesce(shown_length, 9)) x FROM contracts LEFT JOIN opt_outs ON code = region",
@@ -377,7 +432,7 @@ class RuleMeaningTest {
     void valueThatIsComputedFromAFilteredTableShowsNoMoreOfADeniedTable(String query) {
         runner.execute("CREATE TABLE IF NOT EXISTS opt_outs (code, shown_length) AS VALUES ('EU', 1)", OWNER);
 
-        assertFilterShowsNoMore(
+        assertViewIsRefused(
                 "{\"table\": \"opt_outs\", \"access\": \"read\", \"filter\": \"false\"}", createViewOf(query));
     }
 
@@ -591,6 +646,9 @@ class RuleMeaningTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "region IN (SELECT note FROM canceled)",
+                "region = (SELECT code FROM blocked)",
+                "region = ALL (TABLE blocked)",
                 "(SELECT count(*) FROM blocked b WHERE b.code = invoices.region) = 0",
                 "1 > (SELECT count(*) FROM blocked b WHERE b.code = invoices.region)",
                 "(SELECT count(*) FROM canceled c WHERE c.note = invoices.region) < 1",
@@ -623,26 +681,18 @@ class RuleMeaningTest {
                 "region IN (SELECT area FROM areas, canceled WHERE note <> area)"
             })
     void exclusionByAValueOfARestrictedTableIsRefused(String condition) {
-        assertConditionIsRefused(condition, ANN, "excludes rows");
+        assertConditionIsRefused(condition, ANN, RESTRICTED_USE);
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "(SELECT count(*) FROM blocked b WHERE b.code = invoices.region) > 0",
-                "(SELECT count(*) FROM blocked b WHERE b.code = invoices.region) <> 0",
                 "(SELECT count(*) FROM areas a WHERE a.area = invoices.region) = 0",
-                "region = (SELECT code FROM blocked LIMIT 1)",
-                "region IN (WITH RECURSIVE t(c) AS (SELECT code FROM blocked UNION ALL SELECT b.code FROM blocked b JOIN t ON b.code < t.c) SELECT c FROM t)",
-                "region <= (SELECT max(code) FROM blocked)",
-                "region LIKE (SELECT code || '%' FROM blocked)",
-                "(SELECT b.code FROM blocked b WHERE b.code = invoices.region) IS NOT NULL",
-                "contains((SELECT array_agg(code) FROM blocked), region)",
-                "coalesce((SELECT bool_or(code = 'EU') FROM blocked), false)",
                 "region = 'US' OR EXISTS (SELECT 1 FROM blocked WHERE code IS NULL)",
-                "IF(EXISTS (SELECT 1 FROM blocked), true, region = 'US')",
-                "region IN (SELECT note FROM canceled)",
-                "region IN (SELECT area FROM areas LEFT JOIN blocked ON code = area WHERE code <> 'US')"
+                "region IN (SELECT DISTINCT code FROM blocked)",
+                "region = ANY (TABLE blocked)",
+                "region IN (SELECT area FROM areas JOIN blocked ON code = area WHERE area NOT IN (SELECT code FROM canceled))",
+                "EXISTS (SELECT * FROM canceled c WHERE c.code = invoices.region)"
             })
     void inclusionByARestrictedTableIsApplied(String condition) {
         assertConditionIsApplied(condition, ANN);
@@ -660,11 +710,7 @@ class RuleMeaningTest {
             substr(region, 1, 2 * (1 - (SELECT count(*) FROM blocked b WHERE b.code = invoices.region))) | false
             (SELECT substr(invoices.region, 1 + count(*)) FROM blocked) | false
             array_join(array_except(ARRAY[region], (SELECT array_agg(code) FROM blocked)), '') | false
-            array_join(array_intersect(ARRAY[region], (SELECT array_agg(code) FROM blocked)), '') | true
-            substr(region, 1, (SELECT length(code) FROM blocked)) | true
             substr(region, 1, (SELECT count(*) FROM areas)) | true
-            "(SELECT coalesce(max(code), '*') FROM blocked) || substr(region, 2)" | true
-            upper(IF(region <= (SELECT max(code) FROM blocked), region, '***')) | true
             substr(region, 1, IF(region IN (SELECT code FROM blocked), 1, 9)) | false
             substr(region, IF(EXISTS (TABLE blocked), 9, 1)) | false
             substr(region, 1, IF(NOT EXISTS (TABLE blocked), 9, 1)) | false
@@ -673,33 +719,14 @@ class RuleMeaningTest {
             (SELECT min_by(substr(invoices.region, 1, length(code)), code) FROM blocked) | false
             (SELECT substr(invoices.region, 1, length(code)) FROM blocked ORDER BY code LIMIT 1) | false
             format((SELECT coalesce(max(code), '%s') FROM blocked), region) | false
-            substr(region, 1, IF(EXISTS (TABLE blocked), 9, 1)) | true
-            substr(region, 1, IF(region IN (SELECT code FROM blocked), 9, 1)) | true
-            substr(region, 1, coalesce((SELECT length(code) FROM blocked), 0)) | true
-            substring(region FROM 1 FOR (SELECT max(length(code)) FROM blocked)) | true
-            (SELECT max(substr(invoices.region, 1, length(code))) FROM blocked) | true
-            (SELECT IF(count(*) > 0, invoices.region, '***') FROM blocked) | true
-            (SELECT min(code) FROM blocked WHERE code = invoices.region) | true
-            concat_ws('-', (SELECT max(code) FROM blocked), substr(region, -1)) | true
-            format('%s-%s', (SELECT max(code) FROM blocked), substr(region, -1)) | true
             substr(IF(region = 'EU', 'positive', 'negative'), 1, (SELECT min(length(code)) FROM blocked)) | false
             substr(region, 1, CASE WHEN region IN (TABLE blocked) THEN 9 WHEN EXISTS (TABLE blocked) THEN 1 ELSE 4 END) | false
             substr(region, IF(EXISTS (TABLE blocked), -1, 1)) | false
             (SELECT v FROM (SELECT invoices.region v, 0 p UNION ALL SELECT '*', 1 FROM blocked) ORDER BY p DESC LIMIT 1) | false
             substr(region, IF(EXISTS (TABLE blocked), 1, 2), 1) | false
-            substr(region, 1, CASE WHEN region IN (TABLE blocked) THEN 9 WHEN EXISTS (TABLE blocked) THEN 4 ELSE 1 END) | true
-            substr(region, IF(region IN (TABLE blocked), 1, 2)) | true
-            substr(region, IF(region IN (TABLE blocked), -2, -1)) | true
-            upper(IF(region IN (TABLE blocked), 'a', 'b')) | true
-            (SELECT invoices.region FROM blocked ORDER BY code DESC LIMIT 1) | true
             (SELECT min(substr(invoices.region, 1, length(a.name))) FROM blocked b JOIN areas a ON a.area = b.code) | false
             substr(region, 1, IF(EXISTS (TABLE blocked), NULL, 9)) | false
-            substr(region, IF(EXISTS (TABLE blocked), 1, -1)) | true
-            substr(region, 1, IF(EXISTS (TABLE blocked), 9)) | true
-            substr(region, 1, IF(NOT EXISTS (TABLE blocked), 1, 9)) | true
-            substr(region, 1, CASE WHEN current_user = 'bob' THEN 2 WHEN EXISTS (TABLE blocked) THEN 9 ELSE 1 END) | true
-            IF(EXISTS (SELECT 1 FROM blocked), region, '***') | true
-            IF(EXISTS (SELECT 1 FROM blocked), region, substr(region, 2)) | true
+            IF(EXISTS (SELECT 1 FROM blocked), region, '***') | false
             IF(EXISTS (SELECT 1 FROM areas), NULL, region) | true
             """)
     void maskMustNotShowMoreBecauseOfAFilteredTable(String mask, boolean isApplied) {
@@ -708,19 +735,17 @@ class RuleMeaningTest {
         if (isApplied) {
             assertThat(error).isNull();
         } else {
-            assertThat(error).hasMessageContaining("a table that has a row filter or a mask for the user");
+            assertThat(error).hasMessageContainingAll(RESTRICTED_USE, "mask_environment");
         }
     }
 
     @Test
-    @ExpectedFailure("negative-substr-start-lifts-mask")
     void maskWhoseStartCanPrecedeTheValueIsRefused() {
         String rule = createMaskRule("substr(region, IF(EXISTS (TABLE blocked), -100, -2))");
         assertThatThrownBy(() -> planStatement(rule, "TABLE invoices", ANN)).hasMessageContaining("Access Denied");
     }
 
     @ParameterizedTest
-    @ExpectedFailure("arithmetic-on-filtered-table-lifts-mask")
     @ValueSource(
             strings = {
                 "substr(region, 1, (SELECT sum(length(code) - 5) FROM blocked))",
@@ -811,12 +836,8 @@ class RuleMeaningTest {
         }
     }
 
-    private static void assertFilterShowsNoMore(String rule, String view) {
-        assertThat(view)
-                .satisfiesAnyOf(
-                        sql -> assertThatThrownBy(() -> planStatement(rule, sql, ANN))
-                                .hasMessageContaining("excludes rows"),
-                        sql -> assertThat(readRows(NO_RULE, sql, ANN)).containsAll(readRows(rule, sql, ANN)));
+    private static void assertViewIsRefused(String rule, String view) {
+        assertThatThrownBy(() -> planStatement(rule, view, ANN)).hasMessageContaining(RESTRICTED_USE);
     }
 
     private static void assertConditionIsApplied(String condition, Session session) {

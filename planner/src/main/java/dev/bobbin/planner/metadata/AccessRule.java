@@ -20,7 +20,11 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One rule of the access rules file. Each pattern must match a whole name, and a missing one matches every name. */
+/**
+ * One rule of the access rules file. Each pattern must match a whole name, and a missing one matches every name.
+ *
+ * @param viewUser the owner whose views read the tables that this owner may write without the user's row filters and column rules
+ */
 record AccessRule(
         @Nullable NamePattern user,
         @Nullable NamePattern group,
@@ -28,7 +32,8 @@ record AccessRule(
         @Nullable NamePattern schema,
         @Nullable NamePattern table,
         Access access,
-        @Nullable TableRestriction restriction) {
+        @Nullable TableRestriction restriction,
+        @Nullable String viewUser) {
     /** A qualified name, a list, a glob or a padded name is a valid regular expression that misses the intended names. */
     private static final Pattern MISTYPED_ALTERNATIVE =
             Pattern.compile("\\w+([.,] *\\w+)+|\\w+[*%]|\"\\w+\"|\\s+\\w+\\s*|\\w+\\s+");
@@ -57,7 +62,7 @@ record AccessRule(
     }
 
     /**
-     * A rule as it is written. The last three properties are those of Trino's table rules. The patterns are strings, because Jackson binds
+     * A rule as it is written. The columns, the filter and its environment are those of Trino's table rules. The patterns are strings, because Jackson binds
      * an empty {@link Pattern} as null.
      */
     record Definition(
@@ -69,7 +74,8 @@ record AccessRule(
             @Nullable Access access,
             @Nullable List<ColumnRule> columns,
             @Nullable String filter,
-            @JsonProperty("filter_environment") @Nullable Environment filterEnvironment) {}
+            @JsonProperty("filter_environment") @Nullable Environment filterEnvironment,
+            @JsonProperty("view_environment") @Nullable Environment viewEnvironment) {}
 
     /** @param optional whether a table may lack the column */
     record ColumnRule(
@@ -95,7 +101,11 @@ record AccessRule(
                 createObjectPattern(definition.schema()),
                 createObjectPattern(definition.table()),
                 access,
-                restriction);
+                restriction,
+                definition.viewEnvironment() == null
+                        ? null
+                        : requireNonNull(
+                                definition.viewEnvironment().user(), "the property 'view_environment' needs a 'user'"));
     }
 
     /** Returns whether the rule applies, or is {@link #isAmbiguous}. A null name matches every pattern. */

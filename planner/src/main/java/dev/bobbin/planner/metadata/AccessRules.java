@@ -33,7 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class AccessRules {
     public static final AccessRules ALLOW_ALL = new AccessRules(
-            List.of(new AccessRule(null, null, null, null, null, Access.WRITE, null)),
+            List.of(new AccessRule(null, null, null, null, null, Access.WRITE, null, null)),
             new UserDirectory(Configuration.of(Map.of())),
             new RuleSession(ZoneOffset.UTC));
 
@@ -227,6 +227,14 @@ public final class AccessRules {
             }
         }
         return deciding;
+    }
+
+    /** Returns the {@code view_environment} of the first rule that may apply to {@code view}, if that rule certainly does. */
+    Optional<String> findViewUser(UserIdentity identity, TableName view) {
+        return listDecidingRules(identity, view).stream()
+                .findFirst()
+                .filter(rule -> !rule.isAmbiguous(identity, view.catalog(), view.schema(), view.table()))
+                .map(AccessRule::viewUser);
     }
 
     String describeRules() {

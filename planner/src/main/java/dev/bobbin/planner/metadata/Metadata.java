@@ -23,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -216,14 +215,6 @@ public final class Metadata {
         return !rules.equals(AccessRules.ALLOW_ALL);
     }
 
-    /** See {@link Catalog#listRemovedColumns}. */
-    public Set<String> listRemovedColumns(TableName name) {
-        return findStoredSchema(name.catalog(), name.schema())
-                .map(source -> Redaction.callRedacting(
-                        !canReadDirectly(name), () -> source.listRemovedColumns(name.schema(), name.table())))
-                .orElse(Set.of());
-    }
-
     public RuleSession getRuleSession() {
         return rules.getRuleSession();
     }
@@ -246,7 +237,7 @@ public final class Metadata {
         });
     }
 
-    /** Returns the row filter and the column rules for {@code name}. The rights of a view's owner do not lift them. */
+    /** Returns the row filter and the column rules for {@code name}. The rights of a view's owner lift them only if {@link #isRestrictionLifted}. */
     public Optional<TableRestriction> findRestriction(TableName name) {
         Optional<TableRestriction> restriction = findRestriction(reader, name);
         restriction.ifPresent(found -> reportRestriction(
@@ -256,6 +247,19 @@ public final class Metadata {
                 new TreeMap<>(found.masks()),
                 new TreeSet<>(found.deniedColumns())));
         return restriction;
+    }
+
+    /**
+     * Returns whether {@code view}, whose query is being analyzed, reads {@code name} without the user's restriction. Its rule must name the
+     * grantor, so that another user who replaces the view does not inherit that right.
+     */
+    public boolean isRestrictionLifted(TableName name, TableName view) {
+        return grantor != null
+                && rules.findViewUser(reader, view)
+                        .filter(grantor.user()::equals)
+                        .isPresent()
+                && hasAccess(grantor, Access.WRITE, name.catalog(), name.schema(), name.table())
+                && findRestriction(reader, name).isPresent();
     }
 
     private Optional<TableRestriction> findRestriction(UserIdentity identity, TableName name) {

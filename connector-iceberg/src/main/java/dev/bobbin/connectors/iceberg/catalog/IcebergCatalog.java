@@ -1,11 +1,9 @@
 package dev.bobbin.connectors.iceberg.catalog;
 
-import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.FutureTimes;
@@ -49,11 +47,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.HistoryEntry;
-import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
@@ -161,21 +157,6 @@ public class IcebergCatalog implements Catalog {
         return findMetadata(new QualifiedName(schema, table))
                 .map(TableDefinitions::describeTable)
                 .or(() -> findMetadataTable(schema, table).map(found -> TableDefinition.ofColumns(found.getColumns())));
-    }
-
-    @Override
-    public Set<String> listRemovedColumns(String schema, String table) {
-        return findMetadata(new QualifiedName(schema, table))
-                .<Set<String>>map(metadata -> Sets.difference(
-                        listColumnNames(metadata.schemas()), listColumnNames(List.of(metadata.schema()))))
-                .orElse(Set.of());
-    }
-
-    private static Set<String> listColumnNames(List<Schema> schemas) {
-        return schemas.stream()
-                .flatMap(schema -> schema.columns().stream())
-                .map(column -> column.name().toLowerCase(Locale.ROOT))
-                .collect(toImmutableSet());
     }
 
     @Override

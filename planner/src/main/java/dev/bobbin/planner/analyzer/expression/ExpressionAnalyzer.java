@@ -21,7 +21,6 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
-import dev.bobbin.planner.analyzer.scope.NameContext;
 import dev.bobbin.planner.analyzer.scope.Scope;
 import dev.bobbin.planner.analyzer.scope.WrittenExpressions;
 import io.trino.sql.tree.ArithmeticBinaryExpression;
@@ -74,12 +73,7 @@ public final class ExpressionAnalyzer {
         if (intercepted != null) {
             return intercepted;
         }
-        NameContext names = scope.context().getNames();
-        int pendingCount = names.inputs().getOuterNames().getPendingCount();
         Expression lowered = lowerNode(node, scope);
-        if (scope.lambdaDepth() == 0 && !names.enclosingViews().isEmpty()) {
-            names.inputs().getOuterNames().classifyUses(pendingCount, lowered, scope.names());
-        }
         WrittenExpressions written = scope.names().getWrittenExpressions();
         return written == null ? lowered : written.addExpression(node, lowered);
     }

@@ -93,11 +93,14 @@ public final class NameAnalyzer {
         if (field == null) {
             return null;
         }
+        DefinitionInputs inputs = scope.context().getNames().inputs();
+        if (scope.names().countRelations(parts.subList(0, parts.size() - 1)) > 1) {
+            inputs.getOuterNames().addUnqualifiedName();
+        }
         int level = scope.names().countSkippedRelations(field);
         if (level > 0 && (parts.size() == 1 || skipsNearerRelation(parts, field, scope))) {
-            DefinitionInputs inputs = scope.context().getNames().inputs();
             checkOuterColumn(parts.getLast(), node, inputs);
-            inputs.getOuterNames().addUse(parts.getLast(), level, node, field.symbol(), scope.names());
+            inputs.getOuterNames().addUse(parts.getLast(), level, node, field.symbol());
         }
         return field.symbol();
     }

@@ -40,7 +40,7 @@ final class DeviationFinder {
      */
     static boolean checkRule(
             Expression rule, boolean isFilter, AnalyzedNode source, DefinitionInputs inputs, AnalysisContext context) {
-        ExclusionFinder.checkRule(rule, isFilter, source, inputs, context.getSubqueries());
+        new RestrictedUseChecker(inputs, context.getSubqueries()).checkRule(rule, isFilter, source);
         DeviationFinder finder = new DeviationFinder(inputs, context);
         new ExpressionWalker(context.getSubqueries(), _ -> {}, finder.sessionUses::addDefinitions, _ -> {})
                 .visitNode(source);
@@ -51,7 +51,7 @@ final class DeviationFinder {
 
     /** Like {@link #checkRule}, for the conditions of a view. */
     static boolean checkView(AnalyzedNode view, DefinitionInputs inputs, AnalysisContext context) {
-        ExclusionFinder.checkView(view, inputs, context.getSubqueries());
+        new RestrictedUseChecker(inputs, context.getSubqueries()).checkView(view);
         Optional<String> deviation =
                 new DeviationFinder(inputs, context).findSessionDeviation(walker -> walker.visitNode(view));
         // The stored rows would be recorded as those of the session's zone and locale.

@@ -68,13 +68,19 @@ final class RestrictionAnalyzer {
 
     /** Returns the part of {@code source} that the user may read. */
     static Relation restrictRelation(TableName name, Relation source, AnalysisContext context) {
-        Metadata metadata = context.getResolver().metadata();
-        if (metadata.isDeniedToUser(name)) {
-            context.getNames().inputs().addDeniedRows(source.node());
+        if (isRestrictionLifted(name, context)) {
+            return source;
         }
-        return metadata.findRestriction(name)
+        return context.getResolver()
+                .metadata()
+                .findRestriction(name)
                 .map(new RestrictionAnalyzer(name, source, context)::applyRestriction)
                 .orElse(source);
+    }
+
+    private static boolean isRestrictionLifted(TableName name, AnalysisContext context) {
+        List<TableName> views = context.getNames().enclosingViews();
+        return !views.isEmpty() && context.getResolver().metadata().isRestrictionLifted(name, views.getLast());
     }
 
     /**
@@ -84,7 +90,7 @@ final class RestrictionAnalyzer {
     static void recordRead(TableName name, boolean isTable, AnalysisContext context) {
         Metadata metadata = context.getResolver().metadata();
         DefinitionInputs inputs = context.getNames().inputs();
-        inputs.addRelation(name, metadata.isDeniedToUser(name));
+        inputs.addRelation(metadata.isDeniedToUser(name) || isRestrictionLifted(name, context));
         if (Metadata.isBuiltIn(name)) {
             inputs.addBuiltInTable();
         }

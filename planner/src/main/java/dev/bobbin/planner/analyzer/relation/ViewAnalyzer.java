@@ -34,7 +34,6 @@ import dev.bobbin.planner.syntax.StatementParser;
 import dev.bobbin.spi.View;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.Query;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -153,21 +152,12 @@ public final class ViewAnalyzer {
         return readsHiddenTables ? RestrictionAnalyzer.createSecureView(rows, needsRuleSession, context) : rows;
     }
 
-    /**
-     * Adds a deviation if a sub-query's table may have lost one of the outer names of a view that has no record of them. A refresh is refused
-     * under any rules, since it does not know its readers.
-     */
+    /** A refresh is refused under any rules, since it does not know its readers. */
     private static void checkUnrecordedNames(TableName name, DefinitionInputs inputs, AnalysisContext context) {
-        List<String> names = inputs.getOuterNames().listNames();
         Metadata metadata = context.getResolver().metadata();
-        if (names.isEmpty() || !metadata.hasAccessRules()) {
-            return;
-        }
-        if (!inputs.getOuterNames().hasOnlyCorrelations()
-                || inputs.listRelations().stream()
-                        .anyMatch(table -> !Collections.disjoint(names, metadata.listRemovedColumns(table)))) {
+        if (inputs.getOuterNames().hasUnqualifiedName() && metadata.hasAccessRules()) {
             String deviation =
-                    "has a sub-query with an unqualified column of an enclosing query, as after a column is renamed, in %s that an earlier release or another engine has stored. Replace that view, or qualify the name"
+                    "has a sub-query with an unqualified column name, in %s that an earlier release or another engine has stored. Replace that view, or qualify each name with a distinct table alias"
                             .formatted(metadata.isDeniedToUser(name) ? "a view" : "the view " + name);
             inputs.addDeviation(deviation);
             context.recordSource(_ -> {

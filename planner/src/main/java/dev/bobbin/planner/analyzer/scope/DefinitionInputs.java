@@ -2,10 +2,8 @@ package dev.bobbin.planner.analyzer.scope;
 
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
-import dev.bobbin.planner.metadata.TableName;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -16,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * user is refused if it has a deviation, which is a reason why it can mean something else for this user than for its author.
  */
 public final class DefinitionInputs {
-    private record Restriction(boolean isDenied, boolean isFiltered, List<ColumnReference> maskedColumns) {
-        static final Restriction NONE = new Restriction(false, false, List.of());
+    private record Restriction(boolean isFiltered, List<ColumnReference> maskedColumns) {
+        static final Restriction NONE = new Restriction(false, List.of());
     }
 
     private final boolean isRule;
@@ -27,8 +25,8 @@ public final class DefinitionInputs {
     private final IdentityHashMap<AnalyzedNode, Restriction> restrictedRelations;
     private final Set<String> deniedColumns = new HashSet<>();
     private final OuterNames outerNames = new OuterNames();
-    private final Set<TableName> relations = new LinkedHashSet<>();
     private @Nullable String deviation;
+    private boolean readsRelation;
     private boolean readsBuiltInTable;
     private boolean readsDeniedRelation;
 
@@ -67,14 +65,10 @@ public final class DefinitionInputs {
         return Optional.ofNullable(deviation);
     }
 
-    /** @param isDenied whether only another user's rights allow reading the table or view */
-    public void addRelation(TableName name, boolean isDenied) {
-        relations.add(name);
+    /** @param isDenied whether only another user's rights allow reading the table or view, or reading it without a restriction */
+    public void addRelation(boolean isDenied) {
+        readsRelation = true;
         readsDeniedRelation |= isDenied;
-    }
-
-    public List<TableName> listRelations() {
-        return List.copyOf(relations);
     }
 
     public void addBuiltInTable() {
@@ -89,18 +83,9 @@ public final class DefinitionInputs {
         return readsDeniedRelation;
     }
 
-    /** Adds the rows of a table or view that only another user's rights allow reading. */
-    public void addDeniedRows(AnalyzedNode node) {
-        restrictedRelations.put(node, new Restriction(true, false, List.of()));
-    }
-
-    public boolean isDeniedRelation(AnalyzedNode node) {
-        return restrictedRelations.getOrDefault(node, Restriction.NONE).isDenied();
-    }
-
     /** Adds the result of a row filter or of masks. */
     public void addRestrictedRelation(AnalyzedNode node, boolean isFiltered, List<ColumnReference> maskedColumns) {
-        restrictedRelations.put(node, new Restriction(false, isFiltered, maskedColumns));
+        restrictedRelations.put(node, new Restriction(isFiltered, maskedColumns));
     }
 
     public boolean isFilteredRelation(AnalyzedNode node) {
@@ -137,6 +122,6 @@ public final class DefinitionInputs {
 
     /** In a rule, a name that a lookup table has lost would otherwise resolve to the restricted table. */
     public boolean needsQualifiedOuterColumns() {
-        return isRule && !relations.isEmpty();
+        return isRule && readsRelation;
     }
 }

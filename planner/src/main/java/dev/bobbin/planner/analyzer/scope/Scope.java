@@ -150,11 +150,26 @@ public final class Scope {
         return count;
     }
 
+    /** Returns the number of FROM clauses that have a relation with the name {@code prefix}, or any relation if it is empty. */
+    public int countRelations(List<String> prefix) {
+        int count = 0;
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            if (scope.hasRelation(prefix)) {
+                count++;
+            }
+        }
+        return count;
+    }
+
+    private boolean hasRelation(List<String> prefix) {
+        return relation != null && fields.stream().anyMatch(field -> field.hasQualifier(prefix));
+    }
+
     /** Returns the nearest FROM clause that has a column of a relation with the name {@code prefix}. */
     public Optional<Relation> findRelation(List<String> prefix) {
         for (Scope scope = this; scope != null; scope = scope.parent) {
-            if (scope.relation != null && scope.fields.stream().anyMatch(field -> field.hasQualifier(prefix))) {
-                return Optional.of(scope.relation);
+            if (scope.hasRelation(prefix)) {
+                return Optional.ofNullable(scope.relation);
             }
         }
         return Optional.empty();
