@@ -13,6 +13,7 @@ import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.node.Join;
+import dev.bobbin.plan.node.JoinBound;
 import dev.bobbin.plan.node.JoinKey;
 import dev.bobbin.plan.node.JoinType;
 import dev.bobbin.plan.node.PlanNode;
@@ -27,10 +28,8 @@ import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 
 class JoinFilterTest {
-    private static final List<String> COMPARISONS = List.of(
-            Operators.LESS_THAN, Operators.LESS_THAN_OR_EQUAL, Operators.GREATER_THAN, Operators.GREATER_THAN_OR_EQUAL);
 
-    /** A double negation hides the inequalities from the join, which then tests every pair. */
+    /** Without bounds, the join tests every pair. */
     @Property(tries = 500, seed = "1", shrinking = ShrinkingMode.OFF)
     void searchingGivesTheRowsOfTestingEveryPair(@ForAll Random random) {
         RandomValues operand = Stream.generate(() -> RandomValues.choose(random, 200))
@@ -42,9 +41,15 @@ class JoinFilterTest {
         PlanNode left = stage.addExchange(TestRows.generate(random, columns, 60));
         TestRows buildRows = TestRows.generate(random, columns, 200);
         PlanNode right = random.nextBoolean() ? stage.addExchange(buildRows) : stage.addSharedInput(buildRows, 2);
-        Expression filter = Expressions.combineConjuncts(Stream.generate(() -> chooseInequality(random, operand.type()))
+        List<JoinBound> bounds = Stream.generate(() -> new JoinBound(
+                        chooseBoundOperand(random, operand.type()),
+                        chooseBoundOperand(random, operand.type()),
+                        random.nextBoolean(),
+                        random.nextBoolean()))
                 .limit(1 + random.nextInt(3))
-                .toList());
+                .toList();
+        Expression filter = Expressions.combineConjuncts(
+                bounds.stream().map(JoinFilterTest::toPredicate).toList());
         JoinType type = RandomValues.pick(
                 random, List.of(JoinType.INNER, JoinType.FULL, JoinType.LEFT_ANTI, JoinType.LEFT_SEMI));
         List<JoinKey> keys = random.nextBoolean() ? List.of() : List.of(new JoinKey(0, 0, false));
@@ -52,17 +57,10 @@ class JoinFilterTest {
                 IntStream.range(0, type.hasRightColumns() ? 6 : 3).boxed().toList();
 
         TestRows.assertSameRows(
-                stage.run(new Join(type, left, right, keys, filter, outputColumns, 0), TestStage.AMPLE_MEMORY_BYTES),
                 stage.run(
-                        new Join(
-                                type,
-                                left,
-                                right,
-                                keys,
-                                createPredicate(Operators.NOT, createPredicate(Operators.NOT, filter)),
-                                outputColumns,
-                                0),
-                        TestStage.AMPLE_MEMORY_BYTES));
+                        new Join(type, left, right, keys, filter, bounds, outputColumns, 0, 0, 0),
+                        TestStage.AMPLE_MEMORY_BYTES),
+                stage.run(new Join(type, left, right, keys, filter, outputColumns, 0), TestStage.AMPLE_MEMORY_BYTES));
     }
 
     /**
@@ -138,16 +136,26 @@ class JoinFilterTest {
                 .hasMessageContaining("Division by zero");
     }
 
-    private static Expression chooseInequality(Random random, Type type) {
-        List<Expression> operands = List.of(chooseOperand(random, 1, type), chooseOperand(random, 4, type));
-        Expression comparison = new Expression.Call(
-                RandomValues.pick(random, COMPARISONS),
-                random.nextBoolean() ? operands : operands.reversed(),
-                SimpleType.BOOLEAN);
-        // The tested value is an operand of the comparison only some of the time.
-        Expression nullTest =
-                createPredicate(Operators.IS_NULL, chooseOperand(random, random.nextBoolean() ? 1 : 4, type));
-        return random.nextInt(3) == 0 ? createPredicate(Operators.OR, nullTest, comparison) : comparison;
+    private static JoinBound.Operand chooseBoundOperand(Random random, Type type) {
+        // The tested value is the operand only some of the time.
+        return new JoinBound.Operand(
+                chooseOperand(random, 1, type),
+                random.nextInt(5) == 0
+                        ? createPredicate(Operators.IS_NULL, chooseOperand(random, 1, type))
+                        : Expression.FALSE);
+    }
+
+    private static Expression toPredicate(JoinBound bound) {
+        JoinBound.Operand right =
+                bound.right().rewriteExpressions(each -> Expressions.mapColumns(each, column -> column + 3));
+        return createPredicate(
+                Operators.OR,
+                bound.left().unbounded(),
+                right.unbounded(),
+                createPredicate(
+                        bound.strict() ? Operators.LESS_THAN : Operators.LESS_THAN_OR_EQUAL,
+                        (bound.leftIsSmaller() ? bound.left() : right).value(),
+                        (bound.leftIsSmaller() ? right : bound.left()).value()));
     }
 
     private static Expression chooseOperand(Random random, int firstColumn, Type type) {

@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
@@ -76,8 +75,7 @@ final class AlternativeKeys {
             if (CallProperties.canRejectValues(key.build())) {
                 addFailingRows.accept(List.of(probeGuard), List.of(buildGuard, testFailure(key.build())));
             }
-            caughtKeys.add(new MatchKey(
-                    OperandEncoder.suppressErrors(key.probe()), OperandEncoder.suppressErrors(key.build()), false));
+            caughtKeys.add(new MatchKey(suppressErrors(key.probe()), suppressErrors(key.build()), false));
         }
         alternatives.add(caughtKeys);
     }
@@ -93,7 +91,7 @@ final class AlternativeKeys {
                             .distinct()
                             .toList());
         }
-        return JoinBounds.canEvaluateEarly(condition)
+        return canEvaluateEarly(condition)
                         && Expressions.getReferencedColumns(condition).stream().allMatch(isOnSide)
                 ? new Call(Operators.TRUE_OR_ERROR, List.of(condition), SimpleType.BOOLEAN)
                 : Expression.TRUE;
@@ -121,7 +119,7 @@ final class AlternativeKeys {
         return predicates.size() == 1 ? predicates.getFirst() : new Call(operator, predicates, SimpleType.BOOLEAN);
     }
 
-    static List<Expression> splitDisjuncts(Expression condition) {
+    private static List<Expression> splitDisjuncts(Expression condition) {
         Expression predicate = Expressions.unwrapCall(condition, Operators.TRUE_OR_ERROR);
         if (predicate instanceof Call call && call.name().equals(Operators.OR)) {
             return call.arguments().stream()
@@ -139,15 +137,34 @@ final class AlternativeKeys {
     }
 
     private static Optional<MatchKey> findKey(Expression predicate, int probeColumnCount) {
-        if (!(predicate instanceof Call call)
-                || !call.name().equals(Operators.EQUAL)
-                || !JoinBounds.canEvaluateEarly(call)) {
+        if (!(predicate instanceof Call call) || !call.name().equals(Operators.EQUAL) || !canEvaluateEarly(call)) {
             return Optional.empty();
         }
         return Stream.of(call.arguments(), call.arguments().reversed())
-                .map(operands -> JoinBounds.match(operands.getFirst(), operands.getLast(), probeColumnCount))
-                .filter(Objects::nonNull)
+                .filter(operands -> isKey(operands.getFirst(), operands.getLast(), probeColumnCount))
                 .findFirst()
-                .map(operands -> new MatchKey(operands.probe(), operands.build(), false));
+                .map(operands -> new MatchKey(
+                        operands.getLast(),
+                        Expressions.mapColumns(operands.getFirst(), column -> column - probeColumnCount),
+                        false));
+    }
+
+    /** Returns whether each operand reads only its own side, and both compare alike. */
+    private static boolean isKey(Expression build, Expression probe, int probeColumnCount) {
+        return Expressions.getReferencedColumns(build).nextSetBit(0) >= probeColumnCount
+                && Expressions.getReferencedColumns(probe).length() <= probeColumnCount
+                && (build.type().equals(probe.type())
+                        || (build.type() instanceof VarcharType && probe.type() instanceof VarcharType));
+    }
+
+    /** Returns whether {@code condition} may be computed for rows that the filter would not reach. */
+    private static boolean canEvaluateEarly(Expression condition) {
+        return CallProperties.isDeterministic(condition) && !CallProperties.canFailExplicitly(condition);
+    }
+
+    private static Expression suppressErrors(Expression operand) {
+        return operand instanceof Expression.ColumnReference
+                ? operand
+                : new Call(Operators.CATCH, List.of(operand), operand.type());
     }
 }

@@ -34,7 +34,7 @@ final class JoinSpec {
         alternatives = keys.isEmpty() && spatialCondition == null
                 ? AlternativeKeys.extract(node.filter(), probeTypes.size())
                 : List.of();
-        bounds = spatialCondition != null ? JoinBounds.NONE : JoinBounds.extract(node.filter(), probeTypes.size());
+        bounds = spatialCondition != null ? JoinBounds.NONE : JoinBounds.of(node.bounds());
         filter = PairFilter.create(node.filter(), probeTypes.size(), task);
     }
 

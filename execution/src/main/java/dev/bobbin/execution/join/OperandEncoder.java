@@ -9,8 +9,8 @@ import dev.bobbin.execution.sort.RowOrder;
 import dev.bobbin.functions.expression.CompiledExpression;
 import dev.bobbin.functions.expression.EvaluationContext;
 import dev.bobbin.functions.expression.ExpressionCompiler;
-import dev.bobbin.plan.expression.Expression;
-import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.functions.expression.RowSelector;
+import dev.bobbin.plan.node.JoinBound;
 import dev.bobbin.plan.node.SortKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,30 +20,19 @@ final class OperandEncoder {
     private final CompiledExpression expression;
     private final RowOrder order;
     private final @Nullable TextRanks ranks;
+    private final RowSelector unboundedSelector;
+    private final long unboundedPrefix;
     private long[] prefixes = new long[0];
+    private int[] unboundedRows = new int[0];
 
-    /**
-     * {@code isSmallerOperand} tells on which side of the inequality the operand is, and {@code acceptsNull} whether the
-     * condition holds if it is null. With {@code ranks}, the ranks replace the prefixes.
-     */
-    OperandEncoder(
-            Expression operand,
-            boolean isSmallerOperand,
-            boolean acceptsNull,
-            @Nullable TextRanks ranks,
-            Session session) {
+    /** {@code isSmallerOperand} tells on which side of the inequality the operand is. With {@code ranks}, the ranks replace the prefixes. */
+    OperandEncoder(JoinBound.Operand operand, boolean isSmallerOperand, @Nullable TextRanks ranks, Session session) {
         this.ranks = ranks;
-        // A computed operand may be null because it failed for a row, and that row must reach the filter, which
-        // decides whether the error counts.
-        boolean rejectsNull = !acceptsNull && operand instanceof Expression.ColumnReference;
-        expression = ExpressionCompiler.compile(suppressErrors(operand), new EvaluationContext(session, 0));
-        order = new RowOrder(List.of(operand.type()), List.of(new SortKey(0, true, isSmallerOperand != rejectsNull)));
-    }
-
-    static Expression suppressErrors(Expression operand) {
-        return operand instanceof Expression.ColumnReference
-                ? operand
-                : new Expression.Call(Operators.CATCH, List.of(operand), operand.type());
+        EvaluationContext context = new EvaluationContext(session, 0);
+        expression = ExpressionCompiler.compile(operand.value(), context);
+        unboundedSelector = ExpressionCompiler.compileFilter(operand.unbounded(), context);
+        unboundedPrefix = isSmallerOperand ? Long.MIN_VALUE : Long.MAX_VALUE;
+        order = new RowOrder(List.of(operand.value().type()), List.of(new SortKey(0, true, !isSmallerOperand)));
     }
 
     /** Returns a prefix for each row, valid until the next call. */
@@ -53,6 +42,11 @@ final class OperandEncoder {
         order.encodePrefixes(new Batch(batch.rowCount(), values), prefixes);
         if (ranks != null) {
             ranks.replacePrefixes(values, prefixes);
+        }
+        unboundedRows = Buffers.ensureLength(unboundedRows, batch.rowCount());
+        int unboundedCount = unboundedSelector.select(batch, unboundedRows);
+        for (int i = 0; i < unboundedCount; i++) {
+            prefixes[unboundedRows[i]] = unboundedPrefix;
         }
         return prefixes;
     }

@@ -11,6 +11,7 @@ import dev.bobbin.core.vector.LongVector;
 import dev.bobbin.execution.sort.RowOrder;
 import dev.bobbin.execution.sort.RowSorter;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.JoinBound;
 import dev.bobbin.plan.node.SortKey;
 import java.util.Arrays;
 import java.util.List;
@@ -63,15 +64,10 @@ final class SortedLists {
     }
 
     private static long[] encodeBuildOperands(
-            JoinBounds.@Nullable Bound bound,
-            boolean isUpperBound,
-            @Nullable TextRanks ranks,
-            Batch rows,
-            Session session) {
+            @Nullable JoinBound bound, boolean isUpperBound, @Nullable TextRanks ranks, Batch rows, Session session) {
         return bound == null
                 ? new long[0]
-                : new OperandEncoder(bound.operands().build(), isUpperBound, bound.acceptsNullBuild(), ranks, session)
-                        .encodeAll(rows);
+                : new OperandEncoder(bound.right(), isUpperBound, ranks, session).encodeAll(rows);
     }
 
     static boolean isApplicable(JoinBounds bounds, int[] listStarts) {
@@ -120,9 +116,9 @@ final class SortedLists {
         /** Added to a probe operand's prefix to exclude equal build operands. */
         private final int strictOffset;
 
-        LimitEncoder(JoinBounds.Bound bound, boolean isUpperBound, @Nullable TextRanks ranks, Session session) {
-            Expression operand = bound.operands().probe();
-            encoder = new OperandEncoder(operand, !isUpperBound, bound.acceptsNullProbe(), ranks, session);
+        LimitEncoder(JoinBound bound, boolean isUpperBound, @Nullable TextRanks ranks, Session session) {
+            Expression operand = bound.left().value();
+            encoder = new OperandEncoder(bound.left(), !isUpperBound, ranks, session);
             int direction = isUpperBound ? -1 : 1;
             strictOffset =
                     bound.strict() && (ranks != null || RowOrder.hasExactPrefixes(operand.type())) ? direction : 0;

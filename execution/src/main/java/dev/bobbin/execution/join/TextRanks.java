@@ -11,6 +11,7 @@ import dev.bobbin.core.vector.Vector;
 import dev.bobbin.execution.sort.RowOrder;
 import dev.bobbin.execution.sort.RowSorter;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.JoinBound;
 import dev.bobbin.plan.node.SortKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +42,11 @@ final class TextRanks {
     }
 
     /** Returns null if {@code bound} is null or does not compare text. */
-    static @Nullable TextRanks tryCreate(JoinBounds.@Nullable Bound bound, Batch buildRows, Session session) {
-        if (bound == null || bound.operands().build().type().getRepresentation() != Representation.BYTES) {
+    static @Nullable TextRanks tryCreate(@Nullable JoinBound bound, Batch buildRows, Session session) {
+        if (bound == null || bound.right().value().type().getRepresentation() != Representation.BYTES) {
             return null;
         }
-        Expression operand = OperandEncoder.suppressErrors(bound.operands().build());
+        Expression operand = bound.right().value();
         return new TextRanks(operand.type(), new KeyEvaluator(List.of(operand), session).evaluateAll(buildRows));
     }
 

@@ -11,6 +11,7 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.plan.node.JoinBound;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,16 +36,19 @@ class SortedListsTest {
                 createColumn(type, row -> toDate.apply(row / VERSIONS_PER_DAY)),
                 createColumn(type, row -> row == 0 ? Value.NULL : toDate.apply((row + 1) / VERSIONS_PER_DAY)));
         Expression date = new Expression.ColumnReference(0, type);
-        Expression validTo = new Expression.ColumnReference(2, type);
-        JoinBounds bounds = JoinBounds.extract(
-                createPredicate(
-                        Operators.AND,
-                        createPredicate(Operators.GREATER_THAN_OR_EQUAL, date, new Expression.ColumnReference(1, type)),
-                        createPredicate(
-                                Operators.OR,
-                                createPredicate(Operators.IS_NULL, validTo),
-                                createPredicate(Operators.LESS_THAN, date, validTo))),
-                1);
+        Expression validTo = new Expression.ColumnReference(1, type);
+        JoinBound.Operand probe = new JoinBound.Operand(date, Expression.FALSE);
+        JoinBounds bounds = new JoinBounds(
+                new JoinBound(
+                        probe,
+                        new JoinBound.Operand(new Expression.ColumnReference(0, type), Expression.FALSE),
+                        false,
+                        false),
+                new JoinBound(
+                        probe,
+                        new JoinBound.Operand(validTo, createPredicate(Operators.IS_NULL, validTo)),
+                        true,
+                        true));
         Session session = Session.of("test", null, null, 0);
         int[] listedRows = IntStream.range(0, ROW_COUNT).toArray();
         SortedLists lists = new SortedLists(bounds, versions, new int[] {0, ROW_COUNT}, listedRows, session);

@@ -12,6 +12,7 @@ import java.util.function.IntUnaryOperator;
  * A hash join that builds on the right input, or a nested loop if there are no keys.
  *
  * @param filter a further match condition over the left columns followed by the right columns
+ * @param bounds what {@code filter} implies, with at most one bound of each direction
  * @param outputColumns indexes into the left columns, followed by the right columns, followed by the mark; the numbering
  *     is the same for every join type
  * @param estimatedRowCount the expected number of output rows
@@ -25,6 +26,7 @@ public record Join(
         PlanNode right,
         List<JoinKey> keys,
         Expression filter,
+        List<JoinBound> bounds,
         List<Integer> outputColumns,
         double estimatedRowCount,
         double unmatchedFraction,
@@ -38,21 +40,40 @@ public record Join(
             Expression filter,
             List<Integer> outputColumns,
             double estimatedRowCount) {
-        this(type, left, right, keys, filter, outputColumns, estimatedRowCount, 0, 0);
+        this(type, left, right, keys, filter, List.of(), outputColumns, estimatedRowCount, 0, 0);
     }
 
     public Join withOutputColumns(List<Integer> columns) {
         return new Join(
-                type, left, right, keys, filter, columns, estimatedRowCount, unmatchedFraction, repartitionedRowCount);
+                type,
+                left,
+                right,
+                keys,
+                filter,
+                bounds,
+                columns,
+                estimatedRowCount,
+                unmatchedFraction,
+                repartitionedRowCount);
     }
 
     public Join withEstimates(double rowCount, double newUnmatchedFraction) {
         return new Join(
-                type, left, right, keys, filter, outputColumns, rowCount, newUnmatchedFraction, repartitionedRowCount);
+                type,
+                left,
+                right,
+                keys,
+                filter,
+                bounds,
+                outputColumns,
+                rowCount,
+                newUnmatchedFraction,
+                repartitionedRowCount);
     }
 
     public Join withRepartitionedRowCount(double rowCount) {
-        return new Join(type, left, right, keys, filter, outputColumns, estimatedRowCount, unmatchedFraction, rowCount);
+        return new Join(
+                type, left, right, keys, filter, bounds, outputColumns, estimatedRowCount, unmatchedFraction, rowCount);
     }
 
     /** Returns the join that gives the same rows and columns, but builds on this one's left input. */
@@ -68,6 +89,7 @@ public record Join(
                         .map(key -> key.withColumns(key.rightColumn(), key.leftColumn()))
                         .toList(),
                 Expressions.mapColumns(filter, mapping),
+                bounds.stream().map(JoinBound::swapSides).toList(),
                 outputColumns.stream().map(mapping::applyAsInt).toList(),
                 estimatedRowCount,
                 0,
@@ -105,6 +127,7 @@ public record Join(
                 inputs.get(1),
                 keys,
                 filter,
+                bounds,
                 outputColumns,
                 estimatedRowCount,
                 unmatchedFraction,

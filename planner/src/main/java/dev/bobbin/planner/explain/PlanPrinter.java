@@ -202,6 +202,9 @@ public final class PlanPrinter {
                         + join.type()
                         + (keys.isEmpty() ? "" : " on " + keys)
                         + printFilter(join.filter(), names)
+                        + (join.bounds().isEmpty()
+                                ? ""
+                                : " [bounds: %d]".formatted(join.bounds().size()))
                         + printEstimate(join.estimatedRowCount()),
                 Columns.selectByIndex(names, join.outputColumns()));
     }

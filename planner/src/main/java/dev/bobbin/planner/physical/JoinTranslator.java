@@ -10,6 +10,7 @@ import dev.bobbin.plan.node.JoinType;
 import dev.bobbin.planner.cost.Costs;
 import dev.bobbin.planner.cost.Estimator;
 import dev.bobbin.planner.cost.NodeEstimate;
+import dev.bobbin.planner.logical.BoundFinder;
 import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
@@ -95,6 +96,11 @@ final class JoinTranslator {
                 right.node(),
                 keys,
                 Translated.translate(columns, Expressions.combineConjuncts(residual)),
+                BoundFinder.findBounds(join.withConjuncts(residual)).stream()
+                        .map(bound -> bound.rewriteExpressions(
+                                each -> Translated.translate(left.layout(), each),
+                                each -> Translated.translate(right.layout(), each)))
+                        .toList(),
                 outputs.stream().map(columns::indexOf).toList(),
                 estimator.estimateRowCount(join),
                 estimateUnmatchedFraction(join),

@@ -199,6 +199,11 @@ record MergedPlan(PlanNode node, List<Integer> firstColumns, List<Integer> secon
                                 key.withColumns(leftColumns.get(key.leftColumn()), rightColumns.get(key.rightColumn())))
                         .toList(),
                 Expressions.mapColumns(join.filter(), mapping::get),
+                join.bounds().stream()
+                        .map(bound -> bound.rewriteExpressions(
+                                each -> Expressions.mapColumns(each, leftColumns::get),
+                                each -> Expressions.mapColumns(each, rightColumns::get)))
+                        .toList(),
                 mapAll(join.outputColumns(), mapping),
                 join.estimatedRowCount(),
                 join.unmatchedFraction(),

@@ -371,7 +371,7 @@ class OptimizerTest {
                 .containsOnlyOnce("concat(");
     }
 
-    private static PlanNode plan(String sql) {
+    static PlanNode plan(String sql) {
         return ((PlannedStatement.Query) PLANNER.plan(sql, SESSION)).plan().root();
     }
 
@@ -379,7 +379,7 @@ class OptimizerTest {
         return PlanPrinter.print(plan(sql));
     }
 
-    private static <T extends PlanNode> List<T> findNodes(PlanNode node, Class<T> type) {
+    static <T extends PlanNode> List<T> findNodes(PlanNode node, Class<T> type) {
         return Stream.concat(
                         Stream.of(node).filter(type::isInstance).map(type::cast),
                         node.getInputs().stream().flatMap(input -> findNodes(input, type).stream()))
