@@ -18,7 +18,7 @@ final class SuiteOptions {
     @Parameters(
             paramLabel = "SUITE",
             description =
-                    "overnight, short, freight (both), analyst, skew, shuffle, tuning, holdout, unseen, lookups, shapes, tpch, tpcds, or a .sql file.")
+                    "overnight, short, freight (both), analyst, skew, shuffle, night, tuning, holdout, unseen, lookups, shapes, tpch, tpcds, or a .sql file.")
     String suite;
 
     @Option(names = "--queries", split = ",", paramLabel = "NAME", description = "Run only these queries.")

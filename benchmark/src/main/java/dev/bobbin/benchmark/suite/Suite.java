@@ -19,6 +19,7 @@ public enum Suite {
     ANALYST,
     SKEW,
     SHUFFLE,
+    NIGHT,
     TUNING,
     HOLDOUT,
     UNSEEN,
@@ -37,6 +38,7 @@ public enum Suite {
             case ANALYST -> parseQueries(readResource("dev/bobbin/benchmark/suite/freight-analyst.sql"));
             case SKEW -> parseQueries(readResource("dev/bobbin/benchmark/suite/freight-skew.sql"));
             case SHUFFLE -> parseQueries(readResource("dev/bobbin/benchmark/suite/freight-shuffle.sql"));
+            case NIGHT -> parseQueries(readResource("dev/bobbin/benchmark/suite/freight-night.sql"));
             case TUNING -> parseQueries(readResource("dev/bobbin/benchmark/suite/consignments-tuning.sql"));
             case HOLDOUT -> parseQueries(readResource("dev/bobbin/benchmark/suite/consignments-held-out.sql"));
             case UNSEEN -> parseQueries(readResource("dev/bobbin/benchmark/suite/consignments-unseen.sql"));

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,6 +114,25 @@ class HotWindowTest {
         assertThat(listDividedStages(result))
                 .singleElement()
                 .satisfies(profile -> assertThat(profile.stage().tasks()).hasSizeGreaterThan(1));
+    }
+
+    /** The hot partitions form more spans than a plan has reads, so the partitions between some of them are divided too. */
+    @Test
+    void manyHotPartitionsReturnTheSameRows() {
+        String sql = """
+                SELECT invoice_id, rank() OVER (PARTITION BY k ORDER BY amount), count(*) OVER (PARTITION BY k)
+                FROM (SELECT *, IF(invoice_id % 5 = 0, invoice_id, nullif(invoice_id % 60, 1)) k FROM invoices) ORDER BY 1""";
+        try (LocalQueryRunner runner =
+                new LocalQueryRunner(CATALOGS, new PlanningLimits(256, 4, 64 << 20, 128 << 20))) {
+            LocalQueryRunner.Result actual =
+                    execute(runner, sql, Map.of("max_task_input_size", "256B", "hash_partition_count", "512"));
+            assertThat(listDividedStages(actual)).hasSize(1);
+            assertThat(actual.stages())
+                    .anySatisfy(profile -> assertThat(
+                                    profile.stage().fragment().root().getInputs())
+                            .hasSize(16));
+            assertThat(actual.rows()).isEqualTo(execute(RUNNER, sql, Map.of()).rows());
+        }
     }
 
     private static String generateQuery(Random random) {

@@ -18,7 +18,11 @@ import dev.bobbin.plan.stage.StageOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Divides the frequent window partitions of a sample into ranges of the order keys, and hashes the other rows. */
 public final class WindowRangePartitioner implements Partitioner {
@@ -63,8 +67,9 @@ public final class WindowRangePartitioner implements Partitioner {
         Arrays.stream(hashes).forEach(hash -> hotHashFlags[(int) hash & (HOT_HASH_COUNT - 1)] = 1);
     }
 
-    /** Gives each key a number of ranges in proportion to its rows in {@code sample}, if that is at least two. */
-    public static Layout computeLayout(StageOutput.WindowRanges output, List<Type> types, Batch sample) {
+    /** Divides the ranges among the keys that have the rows of at least two in the sample, in proportion to their rows. */
+    public static Layout computeLayout(StageOutput.WindowRanges output, List<Type> types, Batch wholeSample) {
+        Batch sample = selectRows(wholeSample, types, output.sampleSelection());
         GroupTable groups =
                 new GroupTable(output.partitionKeys().stream().map(types::get).toList(), 0);
         int[] groupIds = new int[sample.rowCount()];
@@ -76,10 +81,18 @@ public final class WindowRangePartitioner implements Partitioner {
         List<Integer> hotGroups = new ArrayList<>();
         List<Integer> firstRanges = new ArrayList<>(List.of(0));
         List<Integer> boundRows = new ArrayList<>();
+        IntPredicate isFrequent = size -> (long) size * output.rangeCount() >= 2L * sample.rowCount()
+                || output.partitionKeys().isEmpty();
+        long frequentRowCount = Arrays.stream(groupSizes).filter(isFrequent).sum();
+        long assignedRowCount = 0;
         for (int group = 0, start = 0; group < groupSizes.length; start += groupSizes[group++]) {
             long size = groupSizes[group];
-            int rangeCount = (int) (size * output.rangeCount() / Math.max(1, sample.rowCount()));
-            if (rangeCount >= 2 || output.partitionKeys().isEmpty()) {
+            if (isFrequent.test(groupSizes[group])) {
+                // No range stays unused, since a task waits for the spool even for an empty one.
+                assignedRowCount += size;
+                int rangeCount = frequentRowCount == 0
+                        ? 0
+                        : (int) (assignedRowCount * output.rangeCount() / frequentRowCount) - firstRanges.getLast();
                 for (int range = 1; range <= rangeCount; range++) {
                     boundRows.add(sortedRows[start + (int) Math.min(size - 1, range * size / rangeCount)]);
                 }
@@ -91,6 +104,19 @@ public final class WindowRangePartitioner implements Partitioner {
                 groups.getKeys().gather(Ints.toArray(hotGroups), hotGroups.size()),
                 firstRanges,
                 sample.gather(Ints.toArray(boundRows), boundRows.size()));
+    }
+
+    private static Batch selectRows(Batch sample, List<Type> types, StageOutput.@Nullable HashSelection selection) {
+        if (selection == null) {
+            return sample;
+        }
+        int[] partitions = new int[sample.rowCount()];
+        new HashPartitioner(selection.hash(), types).assignPartitions(sample, partitions);
+        Set<Integer> selected = Set.copyOf(selection.partitions());
+        int[] rows = IntStream.range(0, partitions.length)
+                .filter(row -> selected.contains(partitions[row]))
+                .toArray();
+        return sample.gather(rows, rows.length);
     }
 
     private static int[] sortByGroup(List<SortKey> orderKeys, List<Type> types, Batch sample, int[] groupIds) {

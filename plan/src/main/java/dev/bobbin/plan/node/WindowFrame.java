@@ -37,6 +37,12 @@ public record WindowFrame(Unit unit, Bound start, Bound end) {
         return end.type() == BoundType.UNBOUNDED_FOLLOWING;
     }
 
+    /** Returns whether the frame of every row is its whole partition. */
+    public boolean coversPartition(boolean hasOrderKeys) {
+        return hasUnboundedStart()
+                && (hasUnboundedEnd() || (!hasOrderKeys && unit != Unit.ROWS && end.type() == BoundType.CURRENT_ROW));
+    }
+
     /** Returns the columns of the bounds that have an offset. */
     public List<Integer> getBoundColumns() {
         return Stream.of(start.column(), end.column()).filter(Objects::nonNull).toList();

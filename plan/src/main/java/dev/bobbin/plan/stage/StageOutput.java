@@ -3,6 +3,7 @@ package dev.bobbin.plan.stage;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.bobbin.plan.node.SortKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** How a stage's tasks divide their rows among the partitions of their spool objects. Each partition keeps
  * row order, except that a hash partition keeps only that of rows with equal keys. */
@@ -15,8 +16,7 @@ public sealed interface StageOutput {
      * {@code 1 << partitionBits} partitions, by the top bits of {@code PartitionHasher.hashRows} over {@code keys}.
      *
      * @param spreadNulls whether rows with a null key, which match nothing in a join, go to the partitions in turn
-     * @param sampleRowCount if positive, the size of each task's evenly spaced sample. The sampled rows of partition
-     *     {@code p} are also in the further partition {@code (1 << partitionBits) + p}.
+     * @param sampleRowCount if positive, the size of each task's evenly spaced sample, which is in one further partition
      */
     record Hash(List<Integer> keys, int partitionBits, boolean spreadNulls, int sampleRowCount)
             implements StageOutput {}
@@ -41,6 +41,7 @@ public sealed interface StageOutput {
      * to {@code hashPartitionCount} further partitions.
      *
      * @param spreadsTies whether rows that tie may be in several ranges, which then hold no other rows
+     * @param sampleSelection the rows of the sample that determine the ranges, or null for all
      */
     record WindowRanges(
             List<Integer> partitionKeys,
@@ -48,7 +49,8 @@ public sealed interface StageOutput {
             int rangeCount,
             int hashPartitionCount,
             int sampleSharedInputId,
-            boolean spreadsTies)
+            boolean spreadsTies,
+            @Nullable HashSelection sampleSelection)
             implements Quantiles {
         public int getPartitionCount() {
             return rangeCount + hashPartitionCount;
@@ -57,9 +59,18 @@ public sealed interface StageOutput {
         @Override
         public WindowRanges withSample(int sharedInputId) {
             return new WindowRanges(
-                    partitionKeys, orderKeys, rangeCount, hashPartitionCount, sharedInputId, spreadsTies);
+                    partitionKeys,
+                    orderKeys,
+                    rangeCount,
+                    hashPartitionCount,
+                    sharedInputId,
+                    spreadsTies,
+                    sampleSelection);
         }
     }
+
+    /** The rows that {@code hash} assigns to one of {@code partitions}. */
+    record HashSelection(Hash hash, List<Integer> partitions) {}
 
     /** An output whose partitions are derived from a sample of its rows, which is a shared input. */
     sealed interface Quantiles extends StageOutput {

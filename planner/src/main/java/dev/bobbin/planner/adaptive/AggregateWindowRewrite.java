@@ -12,8 +12,6 @@ import dev.bobbin.plan.node.JoinType;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Window;
 import dev.bobbin.plan.node.WindowCall;
-import dev.bobbin.plan.node.WindowFrame;
-import dev.bobbin.plan.node.WindowFrame.BoundType;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -27,18 +25,11 @@ final class AggregateWindowRewrite {
                 .allMatch(call -> call.getKind() == WindowCall.Kind.AGGREGATE
                         && call.modifiers().isMergeable()
                         && isOrderInsensitive(call)
-                        && coversPartition(call.frame(), window));
+                        && call.frame().coversPartition(!window.orderKeys().isEmpty()));
     }
 
     static boolean isOrderInsensitive(WindowCall call) {
         return FunctionRegistry.hasProperty(call.name(), FunctionProperty.IGNORES_ORDER);
-    }
-
-    private static boolean coversPartition(WindowFrame frame, Window window) {
-        boolean allRowsArePeers = window.orderKeys().isEmpty() && frame.unit() != WindowFrame.Unit.ROWS;
-        return frame.start().type() == BoundType.UNBOUNDED_PRECEDING
-                && (frame.end().type() == BoundType.UNBOUNDED_FOLLOWING
-                        || (allRowsArePeers && frame.end().type() == BoundType.CURRENT_ROW));
     }
 
     /** Rewrites a window whose input is saved, so that reading it twice gives the same rows. */

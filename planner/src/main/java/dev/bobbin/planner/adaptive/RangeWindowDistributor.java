@@ -15,11 +15,13 @@ import dev.bobbin.plan.node.Window;
 import dev.bobbin.plan.node.WindowCall;
 import dev.bobbin.plan.stage.StageOutput;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides large window partitions among tasks, in three steps: their saved rows are partitioned into ranges by the
@@ -44,6 +46,12 @@ record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
     /** Once a stage has ranges, each partition with this many threads' shares of the rows gets some. */
     private static final double MIN_DIVIDED_SHARE_COUNT = 0.5;
 
+    /** Bounds the size of the plan, which has a read for each span of hot partitions and for each gap between two. */
+    private static final int MAX_HOT_SPAN_COUNT = 16;
+
+    /** The partitions {@code [start, end)} of a stage. */
+    private record Span(int start, int end) {}
+
     static boolean supports(Window window) {
         return window.getUnboundedAggregates().stream()
                 .allMatch(call -> call.modifiers().isMergeable()
@@ -54,29 +62,67 @@ record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
 
     /** Divides a window without partition keys. {@code rows} is the pipeline of the sampled stage {@code read}. */
     Deferred divideAll(Window window, ExchangeRead read, Pipeline rows) {
-        return new Deferred(divideIntoRanges(window, rows, step.shareSample(read, List.of(0)))
+        return new Deferred(divideIntoRanges(
+                        window.withoutHotPartitions(),
+                        rows,
+                        step.shareSample(read),
+                        null,
+                        getRangeCount(window, rows.estimate()),
+                        0)
                 .getFirst());
     }
 
     /** Returns a union of the window over the divided {@code hotPartitions}, and over the other partitions. */
-    Deferred dividePartitions(Window window, ExchangeRead read, List<Integer> hotPartitions) {
-        PlanNode hotRows = new Union(hotPartitions.stream()
-                .<PlanNode>map(partition -> step.selectPartitions(read, partition, partition + 1, true))
-                .toList());
-        List<PlanNode> windows = new ArrayList<>(divideIntoRanges(
-                window, (Pipeline) distributor.distribute(hotRows, List.of()), step.shareSample(read, hotPartitions)));
+    Deferred dividePartitions(Window window, ExchangeRead read, StageOutput.Hash hash, List<Integer> hotPartitions) {
+        List<PlanNode> hotReads = new ArrayList<>();
         List<PlanNode> otherReads = new ArrayList<>();
-        int start = 0;
-        for (int end : Stream.concat(
-                        hotPartitions.stream(), Stream.of(step.getSizes().getPartitionCount(read.stageId())))
-                .toList()) {
-            if (start < end) {
-                otherReads.add(step.selectPartitions(read, start, end, false));
+        int partitionCount = step.getSizes().getPartitionCount(read.stageId());
+        int selectedCount = 0;
+        int end = 0;
+        for (Span span : coverPartitions(hotPartitions)) {
+            if (end < span.start()) {
+                otherReads.add(step.selectPartitions(read, end, span.start(), false));
             }
-            start = end + 1;
+            hotReads.add(step.selectPartitions(read, span.start(), span.end(), true));
+            selectedCount += span.end() - span.start();
+            end = span.end();
         }
-        windows.add(window.withInput(new Union(otherReads)));
+        if (end < partitionCount) {
+            otherReads.add(step.selectPartitions(read, end, partitionCount, false));
+        }
+        Pipeline rows = (Pipeline) distributor.distribute(new Union(hotReads), List.of());
+        int rangeCount = getRangeCount(window, rows.estimate());
+        List<PlanNode> windows = new ArrayList<>(divideIntoRanges(
+                window.withoutHotPartitions(),
+                rows,
+                step.shareSample(read),
+                new StageOutput.HashSelection(hash, hotPartitions),
+                rangeCount,
+                Math.max(selectedCount, Math.ceilDiv(rangeCount, RANGES_PER_HASH_PARTITION))));
+        if (!otherReads.isEmpty()) {
+            windows.add(window.withInput(new Union(otherReads)));
+        }
         return new Deferred(new Union(windows), Partitioning.of(window.partitionKeys(), false, false));
+    }
+
+    /** Returns at most {@link #MAX_HOT_SPAN_COUNT} spans that have the ascending {@code partitions}, and the fewest others. */
+    private static List<Span> coverPartitions(List<Integer> partitions) {
+        int[] firstIndexes = IntStream.range(1, partitions.size())
+                .filter(index -> partitions.get(index) > partitions.get(index - 1) + 1)
+                .boxed()
+                .sorted(Comparator.comparingInt(index -> partitions.get(index - 1) - partitions.get(index)))
+                .limit(MAX_HOT_SPAN_COUNT - 1)
+                .mapToInt(Integer::intValue)
+                .sorted()
+                .toArray();
+        List<Span> spans = new ArrayList<>();
+        int start = partitions.getFirst();
+        for (int index : firstIndexes) {
+            spans.add(new Span(start, partitions.get(index - 1) + 1));
+            start = partitions.get(index);
+        }
+        spans.add(new Span(start, partitions.getLast() + 1));
+        return spans;
     }
 
     /**
@@ -106,6 +152,7 @@ record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
                 window,
                 rows,
                 sampleId,
+                null,
                 bounds.size(),
                 1 << step.getPartitionCounts().getPartitionBits(rows.estimate()));
         return Optional.of(new Deferred(new Union(windows), Partitioning.of(window.partitionKeys(), false, false)));
@@ -124,28 +171,28 @@ record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
                 .toList();
     }
 
-    private List<PlanNode> divideIntoRanges(Window window, Pipeline rows, int sampleId) {
-        int rangeCount = WindowDistributor.hasSmallRankLimit(window)
+    private int getRangeCount(Window window, Estimate rows) {
+        return WindowDistributor.hasSmallRankLimit(window)
                 ? RANK_LIMITED_RANGE_COUNT
-                : step.getPartitionCounts().getWindowRangeCount(rows.estimate());
-        return divideIntoRanges(
-                window.withoutHotPartitions(),
-                rows,
-                sampleId,
-                rangeCount,
-                window.partitionKeys().isEmpty() ? 0 : Math.ceilDiv(rangeCount, RANGES_PER_HASH_PARTITION));
+                : step.getPartitionCounts().getWindowRangeCount(rows);
     }
 
     /** Returns the window over the frequent keys of {@code rows}, and the window over the others if it has keys. */
     private List<PlanNode> divideIntoRanges(
-            Window window, Pipeline rows, int sampleId, int rangeCount, int hashPartitionCount) {
+            Window window,
+            Pipeline rows,
+            int sampleId,
+            StageOutput.@Nullable HashSelection sampleSelection,
+            int rangeCount,
+            int hashPartitionCount) {
         StageOutput.WindowRanges output = new StageOutput.WindowRanges(
                 window.partitionKeys(),
                 window.orderKeys(),
                 rangeCount,
                 hashPartitionCount,
                 sampleId,
-                window.calls().stream().allMatch(RangeWindowDistributor::canSplitPeerGroups));
+                window.calls().stream().allMatch(RangeWindowDistributor::canSplitPeerGroups),
+                sampleSelection);
         // A rank filter stops filtering among many small partitions, so it may have kept the rows of the hot ones.
         ExchangeRead saved = step.addStage(WindowDistributor.filterByRank(window, rows), output);
         Window overRanges = window.withoutHotPartitions().withInput(step.selectPartitions(saved, 0, rangeCount, false));

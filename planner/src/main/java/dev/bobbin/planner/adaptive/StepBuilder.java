@@ -10,7 +10,6 @@ import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.SortKey;
 import dev.bobbin.plan.node.TableScan;
-import dev.bobbin.plan.node.Union;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.plan.stage.SharedInput;
@@ -247,16 +246,15 @@ final class StepBuilder {
                 pipeline, 1, taskCount -> new StageOutput.Sampled(getTaskSampleRowCount(pipeline, taskCount)), false);
     }
 
-    /** Adds a stage that keeps the rows of equal {@code keys} together, and also saves a sample of each partition. */
+    /** Adds a stage that keeps the rows of equal {@code keys} together, and also saves a sample. */
     ExchangeRead addSampledHashStage(Pipeline pipeline, List<Integer> keys) {
         return getOrAddHashStage(pipeline, keys, partitionCounts.getPartitionBits(pipeline.estimate()), false, true);
     }
 
     private int getTaskSampleRowCount(Pipeline pipeline, int taskCount) {
-        int maxRowCount = getMaxSampleRowCount(pipeline.estimate().rowSize());
-        int sampleRowCount = Math.min(
-                MAX_SAMPLE_ROW_COUNT,
-                SAMPLE_ROWS_PER_PARTITION << partitionCounts.getPartitionBits(pipeline.estimate()));
+        int maxRowCount = Math.min(
+                MAX_SAMPLE_ROW_COUNT, getMaxSampleRowCount(pipeline.estimate().rowSize()));
+        int sampleRowCount = SAMPLE_ROWS_PER_PARTITION << partitionCounts.getPartitionBits(pipeline.estimate());
         return Math.clamp(maxRowCount / taskCount, 1, Math.max(MIN_TASK_SAMPLE_ROW_COUNT, sampleRowCount / taskCount));
     }
 
@@ -264,21 +262,15 @@ final class StepBuilder {
         return (int) (inputs.limits().sharedMemoryBytes() * SAMPLE_MEMORY_FRACTION / rowSize.getBytes());
     }
 
-    /** Returns the ID of a shared input with the samples of {@code partitions} of the stage that {@code sampled} reads. */
-    int shareSample(ExchangeRead sampled, List<Integer> partitions) {
+    /** Returns the ID of a shared input with the sample of the stage that {@code sampled} reads. */
+    int shareSample(ExchangeRead sampled) {
         int stageId = sampled.stageId();
-        List<PlanNode> reads = new ArrayList<>();
-        List<TaskInputs> slices = new ArrayList<>();
-        for (int partition : partitions) {
-            int inputId = allocateInputId();
-            int start = sizes.getPartitionCount(stageId) + partition;
-            reads.add(new ExchangeRead(inputId, stageId, sampled.savedTypes(), sampled.outputColumns()));
-            slices.add(new TaskInputs(Map.of(), Map.of(inputId, ExchangeSlice.ofPartition(start)), 0));
-        }
-
+        int inputId = allocateInputId();
+        int partition = sizes.getPartitionCount(stageId);
         return share(new Pipeline(
-                new Union(reads),
-                new TaskSource.OneTask(TaskPlanner.merge(slices)),
+                new ExchangeRead(inputId, stageId, sampled.savedTypes(), sampled.outputColumns()),
+                new TaskSource.OneTask(
+                        new TaskInputs(Map.of(), Map.of(inputId, ExchangeSlice.ofPartition(partition)), 0)),
                 Partitioning.NONE,
                 Estimate.ofRows(
                         Math.min(MAX_SAMPLE_ROW_COUNT, getMaxSampleRowCount(sizes.getRowSize(sampled))),
@@ -290,9 +282,7 @@ final class StepBuilder {
         return addStage(
                 rows,
                 new StageOutput.Range(
-                        keys,
-                        1 << partitionCounts.getPartitionBits(rows.estimate()),
-                        shareSample(sampled, List.of(0))));
+                        keys, 1 << partitionCounts.getPartitionBits(rows.estimate()), shareSample(sampled)));
     }
 
     /** Adds a stage whose output one task reads, in task order. */

@@ -47,7 +47,7 @@ record WindowDistributor(Distributor distributor, StepBuilder step, Window windo
                 return ranges.divideAll(window, read, input);
             }
             if (isGrouped && saved instanceof StageOutput.Hash hash && hash.sampleRowCount() > 0) {
-                return ranges.dividePartitions(window, read, hotPartitions);
+                return ranges.dividePartitions(window, read, hash, hotPartitions);
             }
         }
         boolean canPlanRanges = !canJoinBack

@@ -1,8 +1,12 @@
 package dev.bobbin.planner.rewrite;
 
+import dev.bobbin.functions.FunctionRegistry;
+import dev.bobbin.functions.signature.FunctionKind;
+import dev.bobbin.functions.signature.FunctionProperty;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.LogicalNode;
+import dev.bobbin.planner.logical.WindowInvocation;
 import dev.bobbin.planner.logical.WindowNode;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,9 +39,38 @@ public final class WindowReorderer {
                 partitionKeys = next.partitionKeys();
             }
             pending.removeIf(window -> window.functions().equals(next.functions()));
-            result = next.withInput(result);
+            result = stackWindow(next, result);
         }
         return result;
+    }
+
+    /** Aggregates over whole partitions join a window with the same partitions, so that a hot one is divided only once. */
+    private static WindowNode stackWindow(WindowNode window, LogicalNode input) {
+        if (input instanceof WindowNode lower
+                && window.orderKeys().isEmpty()
+                && reusesOrder(window, lower)
+                && window.functions().stream().allMatch(WindowReorderer::isUnorderedTotal)
+                && Columns.containsAll(lower.input().getOutputIds(), Columns.getIds(window.getExpressions()))) {
+            List<WindowInvocation> functions = new ArrayList<>(lower.functions());
+            window.functions()
+                    .forEach(call -> functions.add(new WindowInvocation(
+                            call.output(),
+                            call.name(),
+                            call.arguments(),
+                            WindowInvocation.WHOLE_PARTITION,
+                            List.of(),
+                            call.modifiers())));
+            return new WindowNode(lower.input(), lower.partitionKeys(), lower.orderKeys(), functions);
+        }
+        return window.withInput(input);
+    }
+
+    /** {@code call} belongs to a window without order keys. */
+    private static boolean isUnorderedTotal(WindowInvocation call) {
+        return FunctionRegistry.getKind(call.name()).orElseThrow() == FunctionKind.AGGREGATE
+                && FunctionRegistry.hasProperty(call.name(), FunctionProperty.IGNORES_ORDER)
+                && call.modifiers().isMergeable()
+                && call.frame().coversPartition(false);
     }
 
     private static WindowNode chooseNext(

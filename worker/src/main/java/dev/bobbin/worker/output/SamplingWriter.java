@@ -5,17 +5,16 @@ import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchBuilder;
 import dev.bobbin.execution.task.SpillSpace;
 import dev.bobbin.plan.stage.StageOutput;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
-/** Writes every row to its partition {@code p}, and every n-th row also to the partition {@code partitionCount + p}, where
- * n doubles whenever the sample is full. */
+/** Writes every row to its partition, and every n-th row also to one further partition, where n doubles whenever the sample is full. */
 final class SamplingWriter implements OutputWriter {
     private final List<Type> types;
-    private final int partitionCount;
-    private final BiConsumer<Batch, int[]> partitioner;
+    private final long taskMemoryBytes;
+    private final SpillSpace spillSpace;
+    private final BlockSink sink;
     private final int maxSampleRowCount;
     private final long maxSampleBytes;
     private final PartitionedWriter writer;
@@ -32,13 +31,13 @@ final class SamplingWriter implements OutputWriter {
             long taskMemoryBytes,
             SpillSpace spillSpace,
             BlockSink sink) {
-        this.partitionCount = partitionCount;
-        this.partitioner = partitioner;
+        this.taskMemoryBytes = taskMemoryBytes;
+        this.spillSpace = spillSpace;
+        this.sink = sink;
         this.types = types;
         this.maxSampleRowCount = maxSampleRowCount;
         maxSampleBytes = Math.min(taskMemoryBytes / 8, 1024L * maxSampleRowCount);
-        writer = new PartitionedWriter(
-                types, output, 2 * partitionCount, partitioner, taskMemoryBytes, spillSpace, sink);
+        writer = new PartitionedWriter(types, output, partitionCount, partitioner, taskMemoryBytes, spillSpace, sink);
         sample = new BatchBuilder(types, 0);
     }
 
@@ -71,13 +70,20 @@ final class SamplingWriter implements OutputWriter {
 
     @Override
     public int finish() {
-        if (sample.getRowCount() > 0) {
-            int[] partitions = new int[sample.getRowCount()];
-            partitioner.accept(sample.build(), partitions);
-            Arrays.setAll(partitions, row -> partitionCount + partitions[row]);
-            writer.add(sample.build(), partitions);
+        int partitionCount = writer.finish();
+        try (OutputWriter sampleWriter = new PartitionedWriter(
+                types,
+                new StageOutput.Single(),
+                1,
+                (_, _) -> {},
+                taskMemoryBytes,
+                spillSpace,
+                (_, blockRowCount, data) -> sink.accept(partitionCount, blockRowCount, data))) {
+            if (sample.getRowCount() > 0) {
+                sampleWriter.add(sample.build());
+            }
+            return partitionCount + sampleWriter.finish();
         }
-        return writer.finish();
     }
 
     @Override
