@@ -2,13 +2,18 @@ package dev.bobbin.formats.parquet.write;
 
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.BytesVector;
 import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.Int128Vector;
+import java.util.Arrays;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
-/** Holds text, binary values, UUIDs and long decimals in their PLAIN encoding. */
+/**
+ * Holds text, binary values, UUIDs and long decimals in their PLAIN encoding. An entry of a batch's small dictionary is stored,
+ * and later hashed, once for all of its rows.
+ */
 final class BinaryBuffer implements ValueBuffer {
     private final FieldDefinition field;
 
@@ -19,6 +24,11 @@ final class BinaryBuffer implements ValueBuffer {
     private final OutputBuffer page = new OutputBuffer();
     private final BytesDictionary dictionary = new BytesDictionary();
     private int valueCount;
+    private int storedCount;
+    private long plainSizeBytes;
+
+    /** For each value, the index of its bytes among those in {@code page}. It is unused while each value is stored. */
+    private int[] storedIndexes = new int[0];
 
     BinaryBuffer(FieldDefinition field, int fixedLength) {
         this.field = field;
@@ -28,12 +38,56 @@ final class BinaryBuffer implements ValueBuffer {
 
     @Override
     public void append(FlatVector vector, int[] rows, int count) {
+        if (vector instanceof BytesVector entries && 2 * entries.size() <= count) {
+            appendRepeatedEntries(entries, rows, count);
+            return;
+        }
+        int previousSize = page.getSize();
         if (vector instanceof Int128Vector decimals) {
             appendDecimals(decimals, rows, count);
         } else {
             appendBytes((BytesVector) vector, rows, count);
         }
+        if (storedCount < valueCount) {
+            reserveStoredIndexes(count);
+            for (int i = 0; i < count; i++) {
+                storedIndexes[valueCount + i] = storedCount + i;
+            }
+        }
+        plainSizeBytes += page.getSize() - previousSize;
+        storedCount += count;
         valueCount += count;
+    }
+
+    private void appendRepeatedEntries(BytesVector entries, int[] rows, int count) {
+        reserveStoredIndexes(count);
+        int[] indexesByEntry = new int[entries.size()];
+        Arrays.fill(indexesByEntry, -1);
+        int[] distinctRows = new int[entries.size()];
+        int distinctCount = 0;
+        long byteCount = (long) prefixLength * count;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            if (indexesByEntry[row] < 0) {
+                indexesByEntry[row] = storedCount + distinctCount;
+                distinctRows[distinctCount++] = row;
+            }
+            storedIndexes[valueCount + i] = indexesByEntry[row];
+            byteCount += entries.lengths()[row];
+        }
+        appendBytes(entries, distinctRows, distinctCount);
+        plainSizeBytes += byteCount;
+        storedCount += distinctCount;
+        valueCount += count;
+    }
+
+    private void reserveStoredIndexes(int addedCount) {
+        if (storedIndexes.length < valueCount + addedCount) {
+            storedIndexes = Arrays.copyOf(storedIndexes, 2 * valueCount + addedCount);
+        }
+        if (storedCount == valueCount) {
+            Buffers.fillSequence(storedIndexes, 0, valueCount);
+        }
     }
 
     private void appendBytes(BytesVector vector, int[] rows, int count) {
@@ -76,19 +130,23 @@ final class BinaryBuffer implements ValueBuffer {
 
     @Override
     public long getPlainSizeBytes() {
-        return page.getSize();
+        return plainSizeBytes;
     }
 
     @Override
     public int encodeIndexes(int[] indexes, int maxSize) {
         int position = 0;
-        for (int i = 0; i < valueCount; i++) {
+        for (int i = 0; i < storedCount; i++) {
             int length = getLength(position);
             indexes[i] = dictionary.addValue(page.getArray(), position + prefixLength, length);
             position += prefixLength + length;
             if (indexes[i] >= maxSize || dictionary.getOffset(dictionary.getSize()) > MAX_DICTIONARY_BYTES) {
                 return -1;
             }
+        }
+        // A value's stored index is at most its own index, so a backward loop reads each before it is replaced.
+        for (int i = storedCount < valueCount ? valueCount - 1 : -1; i >= 0; i--) {
+            indexes[i] = indexes[storedIndexes[i]];
         }
         return dictionary.getSize();
     }
@@ -99,7 +157,19 @@ final class BinaryBuffer implements ValueBuffer {
 
     @Override
     public void writeValues(Encoding encoding, OutputBuffer output) {
-        output.writeBytes(page.getArray(), 0, page.getSize());
+        if (storedCount == valueCount) {
+            output.writeBytes(page.getArray(), 0, page.getSize());
+            return;
+        }
+        int[] positions = new int[storedCount + 1];
+        for (int index = 0; index < storedCount; index++) {
+            positions[index + 1] = positions[index] + prefixLength + getLength(positions[index]);
+        }
+        output.reserve(plainSizeBytes);
+        for (int i = 0; i < valueCount; i++) {
+            int index = storedIndexes[i];
+            output.putBytes(page.getArray(), positions[index], positions[index + 1] - positions[index]);
+        }
     }
 
     @Override
@@ -133,10 +203,12 @@ final class BinaryBuffer implements ValueBuffer {
         }
         page.setSize(0);
         valueCount = 0;
+        storedCount = 0;
+        plainSizeBytes = 0;
     }
 
     @Override
     public long getRetainedBytes() {
-        return page.getArray().length + dictionary.getRetainedBytes();
+        return page.getArray().length + (long) Integer.BYTES * storedIndexes.length + dictionary.getRetainedBytes();
     }
 }
