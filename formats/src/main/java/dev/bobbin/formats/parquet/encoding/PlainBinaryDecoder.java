@@ -70,8 +70,18 @@ final class PlainBinaryDecoder implements ValueDecoder {
         int base = bytes.start();
         int limit = bytes.end() - Integer.BYTES;
         int position = base + (foundCount == 0 ? 0 : starts[foundCount - 1] + lengths[foundCount - 1]);
-
         int i = foundCount;
+        // While the lengths are equal, as those of identifiers are, a position does not wait for the load of the length
+        // before it.
+        int firstLength = position <= limit ? LittleEndian.getInt(data, position) : -1;
+        if (firstLength >= 0 && firstLength <= limit - position) {
+            int stride = Integer.BYTES + firstLength;
+            int end = Math.min(valueCount, i + (bytes.end() - position) / stride);
+            for (; i < end && LittleEndian.getInt(data, position) == firstLength; i++, position += stride) {
+                starts[i] = position + Integer.BYTES - base;
+                lengths[i] = firstLength;
+            }
+        }
         for (; i < valueCount && position <= limit; i++) {
             int length = LittleEndian.getInt(data, position);
             if (length < 0 || length > limit - position) {
