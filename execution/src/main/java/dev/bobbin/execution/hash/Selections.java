@@ -1,26 +1,40 @@
 package dev.bobbin.execution.hash;
 
+import static dev.bobbin.core.vector.Simd.INTS;
+
 import dev.bobbin.core.vector.BooleanVector;
 import dev.bobbin.core.vector.Buffers;
+import dev.bobbin.core.vector.Simd;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /** Branch-free selections of rows. Each writes ascending row numbers to {@code rows} and returns their count. */
 public final class Selections {
     private Selections() {}
 
     public static int selectNonNegative(int[] values, int count, int[] rows) {
-        int selectedCount = 0;
-        for (int row = 0; row < count; row++) {
-            rows[selectedCount] = row;
-            selectedCount += ~values[row] >>> 31;
-        }
-        return selectedCount;
+        return selectBySign(values, -1, count, rows);
     }
 
     public static int selectNegative(int[] values, int count, int[] rows) {
+        return selectBySign(values, 0, count, rows);
+    }
+
+    /** Selects the rows in which {@code values[row] ^ inversion} is negative. */
+    private static int selectBySign(int[] values, int inversion, int count, int[] rows) {
         int selectedCount = 0;
-        for (int row = 0; row < count; row++) {
+        int row = 0;
+        for (int bound = Simd.getLoopBound(count); row < bound; row += INTS.length()) {
+            VectorMask<Integer> selected = IntVector.fromArray(INTS, values, row)
+                    .lanewise(VectorOperators.XOR, inversion)
+                    .lt(0);
+            Simd.LANE_INDEXES.add(row).compress(selected).intoArray(rows, selectedCount);
+            selectedCount += selected.trueCount();
+        }
+        for (; row < count; row++) {
             rows[selectedCount] = row;
-            selectedCount += values[row] >>> 31;
+            selectedCount += (values[row] ^ inversion) >>> 31;
         }
         return selectedCount;
     }

@@ -1,5 +1,6 @@
 package dev.bobbin.functions.aggregate;
 
+import dev.bobbin.core.vector.BooleanSelections;
 import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.ConstantVector;
 import dev.bobbin.core.vector.FlatVector;
@@ -23,17 +24,12 @@ final class NonNullRows {
             groupIds = allGroupIds == null ? groupIds : allGroupIds;
             return values;
         }
-        int[] rows = buffers.getInts(values.size());
-        int count = 0;
-        for (int row = 0; row < values.size(); row++) {
-            rows[count] = row;
-            count += nulls[row] ? 0 : 1;
-        }
+        int size = values.size();
+        int[] rows = Buffers.fillSequence(buffers.getInts(size), 0, size);
+        int count = BooleanSelections.copyFlagged(rows, nulls, false, size, rows);
         if (allGroupIds != null) {
-            groupIds = buffers.getLengths(count);
-            for (int i = 0; i < count; i++) {
-                groupIds[i] = allGroupIds[rows[i]];
-            }
+            groupIds = buffers.getLengths(size);
+            BooleanSelections.copyFlagged(allGroupIds, nulls, false, size, groupIds);
         }
         return compactor.gather(values, rows, count).flatten();
     }

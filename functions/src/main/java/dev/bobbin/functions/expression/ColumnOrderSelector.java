@@ -2,10 +2,12 @@ package dev.bobbin.functions.expression;
 
 import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.BooleanSelections;
+import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.LongVector;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.functions.kernel.Gatherer;
-import dev.bobbin.functions.kernel.Integers;
+import dev.bobbin.functions.kernel.LongComparisons;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -19,6 +21,7 @@ final class ColumnOrderSelector implements Selector {
     private final boolean orEqual;
     private final Gatherer lesserGatherer = new Gatherer();
     private final Gatherer greaterGatherer = new Gatherer();
+    private boolean[] results = new boolean[0];
 
     private ColumnOrderSelector(ColumnReference lesser, ColumnReference greater, boolean orEqual) {
         lesserColumn = lesser.index();
@@ -50,15 +53,9 @@ final class ColumnOrderSelector implements Selector {
         boolean sparse = count < input.rowCount();
         LongVector lesser = loadColumn(input.getColumn(lesserColumn), rows, count, sparse, lesserGatherer);
         LongVector greater = loadColumn(input.getColumn(greaterColumn), rows, count, sparse, greaterGatherer);
-        // a <= b is the negation of b < a.
-        long[] left = (orEqual ? greater : lesser).values();
-        long[] right = (orEqual ? lesser : greater).values();
-        int negation = orEqual ? 1 : 0;
-        int selectedCount = 0;
-        for (int i = 0; i < count; i++) {
-            selectedRows[selectedCount] = rows[i];
-            selectedCount += Integers.countLess(left[i], right[i]) ^ negation;
-        }
+        results = Buffers.ensureLength(results, count);
+        LongComparisons.compare(lesser.values(), greater.values(), count, orEqual ? 0b011 : 0b001, results);
+        int selectedCount = BooleanSelections.copyFlagged(rows, results, true, count, selectedRows);
         selectedCount = RowLists.removeNulls(input.getColumn(lesserColumn), selectedRows, selectedCount);
         return RowLists.removeNulls(input.getColumn(greaterColumn), selectedRows, selectedCount);
     }

@@ -1,6 +1,7 @@
 package dev.bobbin.functions.expression;
 
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.BooleanSelections;
 import dev.bobbin.core.vector.BooleanVector;
 import dev.bobbin.core.vector.DictionaryVector;
 import dev.bobbin.core.vector.Vector;
@@ -25,17 +26,13 @@ final class PredicateSelector implements Selector {
         BooleanVector flat = (BooleanVector) gatherer.flatten(result);
         boolean[] values = flat.values();
         boolean[] nulls = flat.nulls();
-        int selectedCount = 0;
         if (nulls == null) {
-            for (int i = 0; i < count; i++) {
-                selectedRows[selectedCount] = rows[i];
-                selectedCount += values[i] ? 1 : 0;
-            }
-        } else {
-            for (int i = 0; i < count; i++) {
-                selectedRows[selectedCount] = rows[i];
-                selectedCount += (values[i] ? 1 : 0) & (nulls[i] ? 0 : 1);
-            }
+            return BooleanSelections.copyFlagged(rows, values, true, count, selectedRows);
+        }
+        int selectedCount = 0;
+        for (int i = 0; i < count; i++) {
+            selectedRows[selectedCount] = rows[i];
+            selectedCount += (values[i] ? 1 : 0) & (nulls[i] ? 0 : 1);
         }
         return selectedCount;
     }

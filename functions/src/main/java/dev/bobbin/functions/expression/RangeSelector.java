@@ -1,9 +1,13 @@
 package dev.bobbin.functions.expression;
 
+import static dev.bobbin.core.vector.Simd.INTS;
+import static dev.bobbin.core.vector.Simd.LONGS;
+
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.DictionaryVector;
 import dev.bobbin.core.vector.LongVector;
+import dev.bobbin.core.vector.Simd;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.plan.expression.Expression;
@@ -11,6 +15,8 @@ import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expression.Literal;
 import dev.bobbin.plan.expression.Operators;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the rows of a column of longs that are in {@code [minimum, maximum]}, with one branch-free test. */
@@ -69,11 +75,28 @@ record RangeSelector(int column, long minimum, long maximum) implements Selector
 
     private int selectFromAll(long[] values, int count, int[] selectedRows) {
         int selectedCount = 0;
-        for (int row = 0; row < count; row++) {
+        int row = 0;
+        for (int bound = Simd.getLoopBound(count); row < bound; row += INTS.length()) {
+            long matchBits = findMatches(values, row) | findMatches(values, row + LONGS.length()) << LONGS.length();
+            Simd.LANE_INDEXES
+                    .add(row)
+                    .compress(VectorMask.fromLong(INTS, matchBits))
+                    .intoArray(selectedRows, selectedCount);
+            selectedCount += Long.bitCount(matchBits);
+        }
+        for (; row < count; row++) {
             selectedRows[selectedCount] = row;
             selectedCount += countMatch(values[row]);
         }
         return selectedCount;
+    }
+
+    /** Returns a bit for each lane of the vector at {@code firstRow}. */
+    private long findMatches(long[] values, int firstRow) {
+        return jdk.incubator.vector.LongVector.fromArray(LONGS, values, firstRow)
+                .sub(minimum)
+                .compare(VectorOperators.ULE, maximum - minimum)
+                .toLong();
     }
 
     private int selectFromSubset(long[] values, int[] rows, int count, int[] selectedRows) {

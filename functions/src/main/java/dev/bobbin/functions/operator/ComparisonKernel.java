@@ -14,8 +14,8 @@ import dev.bobbin.core.vector.Vector;
 import dev.bobbin.functions.kernel.BoundCall;
 import dev.bobbin.functions.kernel.Decimals;
 import dev.bobbin.functions.kernel.Elements;
-import dev.bobbin.functions.kernel.Integers;
 import dev.bobbin.functions.kernel.Kernel;
+import dev.bobbin.functions.kernel.LongComparisons;
 import dev.bobbin.functions.kernel.OutputArrays;
 import dev.bobbin.functions.kernel.RowKernel;
 import dev.bobbin.functions.kernel.Ternary;
@@ -75,7 +75,7 @@ final class ComparisonKernel implements Kernel {
         long[] leftLongs = holdsNumbers ? Decimals.getNarrowValues(left) : null;
         long[] rightLongs = holdsNumbers ? Decimals.getNarrowValues(right) : null;
         if (leftLongs != null && rightLongs != null) {
-            compareLongs(leftLongs, rightLongs, size, relation.outcomes, results);
+            LongComparisons.compare(leftLongs, rightLongs, size, relation.outcomes, results);
         } else if (left instanceof Int128Vector words) {
             compareWords(words, (Int128Vector) right, size, results);
         } else if (left instanceof DoubleVector doubles) {
@@ -88,15 +88,6 @@ final class ComparisonKernel implements Kernel {
             return generalKernel.apply(arguments, size, nulls);
         }
         return new BooleanVector(size, results, nulls);
-    }
-
-    private static void compareLongs(long[] left, long[] right, int size, int outcomes, boolean[] results) {
-        for (int row = 0; row < size; row++) {
-            long difference = left[row] - right[row];
-            int less = Integers.countLess(left[row], right[row]);
-            int unequal = (int) ((difference | -difference) >>> 63);
-            results[row] = (outcomes >> (1 + unequal - 2 * less) & 1) != 0;
-        }
     }
 
     private void compareWords(Int128Vector left, Int128Vector right, int size, boolean[] results) {

@@ -1,0 +1,29 @@
+package dev.bobbin.core.vector;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The shapes for kernels that use the Vector API. Such a kernel ends with a scalar loop for the rows after its last whole
+ * vector, and that loop takes all rows on a CPU without wide vectors. Both loops give the same result.
+ */
+public final class Simd {
+    /** It has at most 512 bits, so that a load stays within the padding of a page buffer. */
+    public static final VectorSpecies<Integer> INTS =
+            IntVector.SPECIES_PREFERRED.vectorBitSize() > 512 ? IntVector.SPECIES_512 : IntVector.SPECIES_PREFERRED;
+
+    /** It has half as many lanes as {@link #INTS}. */
+    public static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
+
+    public static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
+
+    /** A CPU with narrower vectors cannot compress lanes, and the JDK emulates that far more slowly than a scalar loop. */
+    private static final int MIN_VECTOR_BITS = 256;
+
+    private Simd() {}
+
+    /** Returns how many of {@code count} values a loop over {@link #INTS} or {@link #LONGS} takes. */
+    public static int getLoopBound(int count) {
+        return INTS.vectorBitSize() < MIN_VECTOR_BITS ? 0 : INTS.loopBound(count);
+    }
+}
