@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs statements over the Trino client protocol, and carries the session state from one to the next. */
 public final class SqlSession {
     private static final Duration RETRY_TIMEOUT = new Duration(2, MINUTES);
-    private static final Set<String> CAPABILITIES = Set.of("PATH", "PARAMETRIC_DATETIME");
+    private static final Set<String> CAPABILITIES = Set.of("PATH", "PARAMETRIC_DATETIME", "NUMBER");
 
     private final OkHttpClient httpClient;
     /** These are not in {@code session}, because the Trino client refuses a value beyond ASCII. */

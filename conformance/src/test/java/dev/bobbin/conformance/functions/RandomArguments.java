@@ -26,6 +26,7 @@ import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimeType;
@@ -44,6 +45,7 @@ import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.Literal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -71,6 +73,8 @@ final class RandomArguments {
             VARBINARY,
             JSON,
             SimpleType.UUID,
+            SimpleType.NUMBER,
+            SimpleType.NUMBER,
             VARCHAR,
             VARCHAR);
     private static final List<String> ZONES = List.of(
@@ -180,6 +184,7 @@ final class RandomArguments {
                         new Call("json_parse", List.of(new Literal(VARCHAR, Value.of(chooseText("json#value")))), JSON),
                         TrinoFunctions.createContext("UTC"));
             case SimpleType.UUID -> createBytes(16);
+            case SimpleType.NUMBER -> new Value.BytesValue(Numbers.encode(createNumber()));
             case VARBINARY ->
                 random.nextBoolean()
                         ? createBytes(choose(List.of(0, 1, 4, 8, 16, 33)))
@@ -216,6 +221,14 @@ final class RandomArguments {
             case 2 -> random.nextDouble();
             default -> random.nextGaussian() * Math.pow(10, random.nextInt(-3, 12));
         };
+    }
+
+    private Number createNumber() {
+        if (random.nextBoolean()) {
+            return createDouble();
+        }
+        return new BigDecimal(
+                new BigInteger(createBytes(choose(List.of(1, 1, 4, 9, 20, 60))).value()), random.nextInt(-4, 30));
     }
 
     private Value createDecimal(DecimalType type) {

@@ -12,6 +12,7 @@ import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
@@ -44,6 +45,7 @@ import io.trino.spi.type.TimeZoneKey;
 import io.trino.spi.type.TypeUtils;
 import io.trino.type.SqlIntervalDayTime;
 import io.trino.type.SqlIntervalYearMonth;
+import io.trino.type.VarcharOperators;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -92,6 +94,8 @@ final class TrinoValues {
             case Value.LongValue(long number) -> number;
             case Value.DoubleValue(double number) ->
                 type == REAL ? (Object) (long) Float.floatToIntBits((float) number) : (Object) number;
+            case Value.BytesValue(byte[] bytes)
+            when type == SimpleType.NUMBER -> VarcharOperators.castToNumber(Slices.utf8Slice(Numbers.format(bytes)));
             case Value.BytesValue(byte[] bytes) -> Slices.wrappedBuffer(bytes.clone());
             case Value.Int128Value(long high, long low) -> toNativeInt128(type, high, low);
             default -> {
@@ -208,6 +212,9 @@ final class TrinoValues {
     }
 
     private static Value fromText(Type type, String text) {
+        if (type == SimpleType.NUMBER) {
+            return new Value.BytesValue(Numbers.encode(Numbers.parse(text)));
+        }
         if (type == SimpleType.UUID) {
             return new Value.BytesValue(HexFormat.of().parseHex(text.replace("-", "")));
         }

@@ -47,7 +47,7 @@ final class EmbeddedTrino implements QueryEngine, AutoCloseable {
             .setCatalog("memory")
             .setSchema("default")
             .setTimeZoneKey(TimeZoneKey.UTC_KEY)
-            .setClientCapabilities(Set.of("PARAMETRIC_DATETIME"))
+            .setClientCapabilities(Set.of("PARAMETRIC_DATETIME", "NUMBER"))
             .setSystemProperty("task_concurrency", "1")
             .setSystemProperty("enable_dynamic_filtering", "false")
             .setSystemProperty("join_reordering_strategy", "NONE")

@@ -13,6 +13,7 @@ import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.http.Json;
+import dev.bobbin.http.protocol.TypeCapabilities;
 import java.util.List;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -25,16 +26,31 @@ final class ResultColumnEncoder {
         this.parametricDatetime = parametricDatetime;
     }
 
-    static ArrayNode encodeColumns(List<Column> columns, boolean parametricDatetime) {
-        ResultColumnEncoder encoder = new ResultColumnEncoder(parametricDatetime);
+    static ArrayNode encodeColumns(List<Column> columns, TypeCapabilities capabilities) {
+        ResultColumnEncoder encoder = new ResultColumnEncoder(capabilities.parametricDatetime());
         ArrayNode encoded = Json.MAPPER.createArrayNode();
         for (Column column : columns) {
+            Type type = capabilities.number() ? column.type() : replaceNumbers(column.type());
             encoded.addObject()
                     .put("name", column.name())
-                    .put("type", encoder.formatType(column.type()))
-                    .set("typeSignature", encoder.encodeSignature(column.type()));
+                    .put("type", encoder.formatType(type))
+                    .set("typeSignature", encoder.encodeSignature(type));
         }
         return encoded;
+    }
+
+    /** The values are strings in both types, so saved pages serve every client. */
+    private static Type replaceNumbers(Type type) {
+        return switch (type) {
+            case SimpleType.NUMBER -> VarcharType.VARCHAR;
+            case ArrayType array -> new ArrayType(replaceNumbers(array.elementType()));
+            case MapType map -> new MapType(replaceNumbers(map.keyType()), replaceNumbers(map.valueType()));
+            case RowType row ->
+                new RowType(row.fields().stream()
+                        .map(field -> new RowType.Field(field.name(), replaceNumbers(field.type())))
+                        .toList());
+            default -> type;
+        };
     }
 
     private String formatType(Type type) {

@@ -33,7 +33,6 @@ import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.Json;
 import dev.bobbin.http.ResponseBudget;
-import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.SegmentOptions;
@@ -41,6 +40,7 @@ import dev.bobbin.http.protocol.SessionHeaders;
 import dev.bobbin.http.protocol.StatementEffect;
 import dev.bobbin.http.protocol.StatementResponse;
 import dev.bobbin.http.protocol.SubmissionTokens;
+import dev.bobbin.http.protocol.TypeCapabilities;
 import dev.bobbin.spool.SavedPartition;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -250,7 +250,7 @@ final class StatementEndpoints {
         if (!last && status.failure() != null && status.millisSinceStart() < MAX_POLL_WAIT.toMillis()) {
             return response.fail(addResumeHint(status, status.failure()));
         }
-        response.setColumns(ResultColumnEncoder.encodeColumns(SUBMISSION_COLUMNS, isParametric(call, status)));
+        response.setColumns(ResultColumnEncoder.encodeColumns(SUBMISSION_COLUMNS, getCapabilities(call, status)));
         if (last) {
             closeReader(call, false);
             return response.detach();
@@ -341,7 +341,7 @@ final class StatementEndpoints {
         long pageIndex = getToken(call);
         boolean last = pageIndex == result.pageCount();
         StatementResponse response = createResponse(call, status, last ? QueryState.FINISHED.name() : "FINISHING");
-        response.setColumns(ResultColumnEncoder.encodeColumns(result.columns(), isParametric(call, status)));
+        response.setColumns(ResultColumnEncoder.encodeColumns(result.columns(), getCapabilities(call, status)));
         if (last) {
             return response.succeed();
         }
@@ -379,7 +379,7 @@ final class StatementEndpoints {
         boolean last = nextPageIndex == result.pageCount() && (page.isEmpty() || result.updateType() != null);
 
         StatementResponse response = createResponse(call, status, last ? QueryState.FINISHED.name() : "FINISHING");
-        response.setColumns(ResultColumnEncoder.encodeColumns(result.columns(), isParametric(call, status)));
+        response.setColumns(ResultColumnEncoder.encodeColumns(result.columns(), getCapabilities(call, status)));
         if (page.isPresent() && options.isPresent()) {
             SegmentEncoding encoding = options.get().encoding();
             response.setSegments(encoding, List.of(SegmentEndpoints.describeInlineSegment(page.get(), encoding)));
@@ -456,19 +456,19 @@ final class StatementEndpoints {
     }
 
     private static String getPageUri(HttpCall call, QueryStatus status, long readerId, long token) {
-        boolean isSubmitterCapability = isParametric(call, status) == DatetimeCapability.isParametric(status.session());
+        boolean isSubmitterCapability = getCapabilities(call, status).equals(TypeCapabilities.of(status.session()));
         return getBaseUri(call) + StatementResponse.STATEMENT_PATH + "/executing/" + status.queryId() + "/"
                 + computeSlug(status, readerId, token)
                 + call.findHeader(ProtocolHeaders.SLUG_SUFFIX).orElse("") + "/" + token
                 + SegmentOptions.appendParameters(
-                        isSubmitterCapability ? "" : DatetimeCapability.copyQueryString(call),
+                        isSubmitterCapability ? "" : TypeCapabilities.copyQueryString(call),
                         call.getMethod().equals("POST")
                                 ? SegmentOptions.findInHeaders(call.getHeaders(), status.session())
                                 : SegmentOptions.findInUrl(call));
     }
 
-    private static boolean isParametric(HttpCall call, QueryStatus status) {
-        return DatetimeCapability.findInUrl(call).orElseGet(() -> DatetimeCapability.isParametric(status.session()));
+    private static TypeCapabilities getCapabilities(HttpCall call, QueryStatus status) {
+        return TypeCapabilities.findInUrl(call).orElseGet(() -> TypeCapabilities.of(status.session()));
     }
 
     private static String getBaseUri(HttpCall call) {

@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
-import dev.bobbin.http.protocol.DatetimeCapability;
+import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.SessionHeaders;
+import dev.bobbin.http.protocol.TypeCapabilities;
 import java.util.List;
 import org.eclipse.jetty.http.HttpFields;
 import org.junit.jupiter.api.Test;
@@ -23,8 +25,7 @@ class ResultColumnEncoderTest {
                 .put(ProtocolHeaders.USER, "user")
                 .put(ProtocolHeaders.CLIENT_CAPABILITIES, capabilities);
         return ResultColumnEncoder.encodeColumns(
-                        List.of(new Column("c", type)),
-                        DatetimeCapability.isParametric(SessionHeaders.parseSession(headers, 0, 0)))
+                        List.of(new Column("c", type)), TypeCapabilities.of(SessionHeaders.parseSession(headers, 0, 0)))
                 .required(0);
     }
 
@@ -39,6 +40,19 @@ class ResultColumnEncoderTest {
                     {"kind": "TYPE", "value": {"rawType": "decimal", "arguments": [{"kind": "LONG", "value": 10}, {"kind": "LONG", "value": 2}]}}]}}},
                   {"kind": "NAMED_TYPE", "value": {"typeSignature": {"rawType": "date", "arguments": []}}}]}
                 """);
+    }
+
+    @Test
+    void describesNumbersAsVarcharUnlessClientSupportsThem() {
+        assertThat(encode(createNestedType(SimpleType.NUMBER), "PATH"))
+                .isEqualTo(encode(createNestedType(VarcharType.VARCHAR), "PATH"));
+        JsonNode column = encode(SimpleType.NUMBER, "PATH,NUMBER");
+        assertThat(column.required("type").asString()).isEqualTo("number");
+        assertThat(column.requiredAt("/typeSignature/rawType").asString()).isEqualTo("number");
+    }
+
+    private static Type createNestedType(Type element) {
+        return new RowType(List.of(new RowType.Field("number", new MapType(element, new ArrayType(element)))));
     }
 
     @Test

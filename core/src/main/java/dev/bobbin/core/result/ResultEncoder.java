@@ -7,6 +7,7 @@ import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.BingTile;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
@@ -165,6 +166,7 @@ public final class ResultEncoder {
         int start = bytes.starts()[row];
         int length = bytes.lengths()[row];
         if (type == SimpleType.VARBINARY
+                || type == SimpleType.NUMBER
                 || Types.isSketch(type)
                 || Types.isGeometric(type)
                 || type instanceof CharType
@@ -181,6 +183,9 @@ public final class ResultEncoder {
         }
         if (Types.isGeometric(type)) {
             return formatGeometry(bytes.getBytes(row));
+        }
+        if (type == SimpleType.NUMBER) {
+            return Numbers.format(bytes.getBytes(row));
         }
         String value = bytes.getString(row);
         return type instanceof CharType(int length)

@@ -42,7 +42,9 @@ public enum SimpleType implements Type {
     /** The result of {@link BingTile#encode}. */
     BING_TILE(Representation.LONG),
     /** See {@link Colors}. */
-    COLOR(Representation.LONG);
+    COLOR(Representation.LONG),
+    /** A decimal floating-point number; see {@link Numbers}. It does not coerce to a double, so it is not {@link Types#isNumeric}. */
+    NUMBER(Representation.BYTES);
 
     private final Representation representation;
 

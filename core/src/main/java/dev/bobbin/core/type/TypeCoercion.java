@@ -69,6 +69,7 @@ public final class TypeCoercion {
             when first instanceof TimestampType left ->
                 new TimestampType(max(left.precision(), right.precision()), left.withZone() || right.withZone());
             case TimestampType right when first == DATE -> right;
+            case SimpleType.NUMBER -> Types.isIntegral(first) || first instanceof DecimalType ? second : null;
             case SimpleType.HYPERLOGLOG -> first == SimpleType.P4_HYPERLOGLOG ? second : null;
             case ArrayType right
             when first instanceof ArrayType left -> {

@@ -36,7 +36,7 @@ public final class TypeNames {
             case "time with time zone" -> new TimeType(declaration.getTimePrecision(), true);
             case "timestamp", "timestamp without time zone" -> new TimestampType(declaration.getTimePrecision(), false);
             case "timestamp with time zone" -> new TimestampType(declaration.getTimePrecision(), true);
-            case "number", "variant" ->
+            case "variant" ->
                 throw new BobbinException(StandardErrorCode.NOT_SUPPORTED, "Type " + name + " is not supported");
             case "int" -> declaration.getSimpleType("integer");
             case "double precision" -> declaration.getSimpleType("double");

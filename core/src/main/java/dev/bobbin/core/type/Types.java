@@ -15,6 +15,11 @@ public final class Types {
         return type == SimpleType.DOUBLE || type == SimpleType.REAL;
     }
 
+    /** Returns whether {@code type} has a value that does not equal itself. */
+    public static boolean hasNan(Type type) {
+        return isFloatingPoint(type) || type == SimpleType.NUMBER;
+    }
+
     public static boolean isNumeric(Type type) {
         return isIntegral(type) || isFloatingPoint(type) || type instanceof DecimalType;
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.Vector;
@@ -117,9 +118,10 @@ public final class JoinTable {
         Buffers.fillSequence(keyIds, 0, keyIds.length);
         for (int column = 0; column < keys.columns().length; column++) {
             Vector values = keys.getColumn(column);
-            if (!layout.nullsEqual().get(column) && KeyValues.mayBeUnmatchable(values)) {
+            Type type = layout.keys().get(column).type();
+            if (!layout.nullsEqual().get(column) && KeyValues.mayBeUnmatchable(type, values)) {
                 parallelizer.runRanges(
-                        keyIds.length, (from, to) -> KeyValues.excludeUnmatchableRows(values, from, to, keyIds));
+                        keyIds.length, (from, to) -> KeyValues.excludeUnmatchableRows(type, values, from, to, keyIds));
             }
         }
         return HashIndex.ofColumns(Expressions.getTypes(layout.keys()), keys, keyIds, payloadWordCount, parallelizer);

@@ -1,15 +1,15 @@
 package dev.bobbin.execution.join;
 
+import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.Types;
 import dev.bobbin.core.vector.ArrayVector;
 import dev.bobbin.core.vector.Batch;
-import dev.bobbin.core.vector.BytesVector;
-import dev.bobbin.core.vector.DoubleVector;
 import dev.bobbin.core.vector.FlatVector;
-import dev.bobbin.core.vector.Int128Vector;
-import dev.bobbin.core.vector.LongVector;
 import dev.bobbin.core.vector.MapVector;
 import dev.bobbin.core.vector.RowVector;
 import dev.bobbin.core.vector.Vector;
+import dev.bobbin.functions.kernel.Elements;
+import dev.bobbin.functions.kernel.Ternary;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -18,25 +18,22 @@ final class KeyValues {
     private KeyValues() {}
 
     /** Returns whether some row of {@code values} may be or contain a null or a NaN. */
-    static boolean mayBeUnmatchable(Vector values) {
-        return values.mayHaveNulls() || values.getBase() instanceof DoubleVector || isNested(values);
-    }
-
-    static boolean isUnmatchable(Vector values, int row) {
-        return containsNullOrNan(values, row, true);
+    static boolean mayBeUnmatchable(Type type, Vector values) {
+        return values.mayHaveNulls() || Types.hasNan(type) || isNested(values);
     }
 
     /** Sets {@code keyIds} to -1 for the unmatchable rows in {@code [from, to)}. */
-    static void excludeUnmatchableRows(Vector values, int from, int to, int[] keyIds) {
-        if (values instanceof LongVector || values instanceof Int128Vector || values instanceof BytesVector) {
-            boolean[] nulls = ((FlatVector) values).nulls();
+    static void excludeUnmatchableRows(Type type, Vector values, int from, int to, int[] keyIds) {
+        if (values instanceof FlatVector flat && !Types.hasNan(type) && !isNested(values)) {
+            boolean[] nulls = flat.nulls();
             for (int row = from; nulls != null && row < to; row++) {
                 keyIds[row] |= -(nulls[row] ? 1 : 0);
             }
             return;
         }
+        Elements keys = new Elements(type, values, 0, values.size());
         for (int row = from; row < to; row++) {
-            keyIds[row] = isUnmatchable(values, row) ? -1 : keyIds[row];
+            keyIds[row] = Boolean.TRUE.equals(Ternary.isEqual(keys, row, keys, row)) ? keyIds[row] : -1;
         }
     }
 
@@ -47,7 +44,7 @@ final class KeyValues {
             Vector values = batch.getColumn(column);
             if (values.mayHaveNulls() || isNested(values)) {
                 for (int row = 0; row < masks.length; row++) {
-                    masks[row] |= containsNullOrNan(values, row, false) ? 1 << column : 0;
+                    masks[row] |= containsNull(values, row) ? 1 << column : 0;
                 }
             }
         }
@@ -70,19 +67,17 @@ final class KeyValues {
                 || values.getBase() instanceof RowVector;
     }
 
-    private static boolean containsNullOrNan(Vector values, int row, boolean includeNaN) {
+    private static boolean containsNull(Vector values, int row) {
         if (values.isNull(row)) {
             return true;
         }
         int baseRow = values.getBaseRow(row);
         return switch (values.getBase()) {
-            case DoubleVector doubles -> includeNaN && Double.isNaN(doubles.values()[baseRow]);
-            case RowVector rows ->
-                rows.fields().stream().anyMatch(field -> containsNullOrNan(field, baseRow, includeNaN));
-            case MapVector maps -> containsNullOrNan(maps.values(), baseRow, includeNaN);
+            case RowVector rows -> rows.fields().stream().anyMatch(field -> containsNull(field, baseRow));
+            case MapVector maps -> containsNull(maps.values(), baseRow);
             case ArrayVector arrays ->
                 IntStream.range(0, arrays.lengths()[baseRow])
-                        .anyMatch(i -> containsNullOrNan(arrays.elements(), arrays.starts()[baseRow] + i, includeNaN));
+                        .anyMatch(i -> containsNull(arrays.elements(), arrays.starts()[baseRow] + i));
             default -> false;
         };
     }

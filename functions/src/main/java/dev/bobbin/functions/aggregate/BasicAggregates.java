@@ -82,6 +82,8 @@ public final class BasicAggregates {
                     signature,
                     Types.isFloatingPoint(type) ? (_, _) -> DoubleSumAccumulator.create(type, true) : exactAverage);
         }
+        sum.addAggregate("(number) -> number", (_, _) -> NumberSum.create(false));
+        average.addAggregate("(number) -> number", (_, _) -> NumberSum.create(true));
         sum.deriveReturnType(types -> new DecimalType(DecimalType.MAX_PRECISION, Decimals.getScale(types.getFirst())))
                 .addAggregate("(decimal(p,s)) -> decimal(38,s)", exactSum);
     }

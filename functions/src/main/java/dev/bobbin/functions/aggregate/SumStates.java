@@ -33,7 +33,7 @@ public final class SumStates {
     public static boolean canOverflow(Type type) {
         return type instanceof DecimalType decimal
                 ? decimal.precision() > ExactSumAccumulator.MAX_PRECISION_WITHOUT_WRAPS
-                : !Types.isFloatingPoint(type);
+                : !Types.hasNan(type);
     }
 
     static void declareFunctions(Declarations functions) {

@@ -79,6 +79,9 @@ public final class Casts {
         if (Types.isText(from)) {
             return TextCasts.findCastFromText(from, to);
         }
+        if (from == SimpleType.NUMBER || to == SimpleType.NUMBER) {
+            return to == SimpleType.NUMBER ? NumberCasts.findCastToNumber(from) : NumberCasts.findCastFromNumber(to);
+        }
         if (isNumberOrBoolean(from) && isNumberOrBoolean(to)) {
             return NumericCasts.getCast(from, to);
         }

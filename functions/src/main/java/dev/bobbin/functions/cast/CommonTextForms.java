@@ -117,7 +117,7 @@ final class CommonTextForms {
         int testedLength = Types.isIntegral(type) || type == DATE ? text.length() : 1;
         for (int index = 0; index < testedLength; index++) {
             byte character = text.getByte(index);
-            if (character > '9' && !(Types.isFloatingPoint(type) && (character == 'N' || character == 'I'))) {
+            if (character > '9' && !(Types.hasNan(type) && (character == 'N' || character == 'I'))) {
                 return true;
             }
         }

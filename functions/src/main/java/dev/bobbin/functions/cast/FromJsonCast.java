@@ -13,6 +13,7 @@ import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimeZones;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
@@ -83,7 +84,7 @@ public final class FromJsonCast {
             case MapType map ->
                 map.keyType() != UNKNOWN && ToJsonCast.isKeyType(map.keyType()) && isSupported(map.valueType());
             case RowType row -> row.getFieldTypes().stream().allMatch(FromJsonCast::isSupported);
-            default -> type == JSON || (type != UNKNOWN && ToJsonCast.isKeyType(type));
+            default -> type == JSON || type == SimpleType.NUMBER || (type != UNKNOWN && ToJsonCast.isKeyType(type));
         };
     }
 
@@ -201,7 +202,9 @@ public final class FromJsonCast {
                     out);
         } else if (token == JsonToken.VALUE_NUMBER_INT && Types.isIntegral(out.getType())) {
             out.writeCheckedLong(parser.getLongValue());
-        } else if (token == JsonToken.VALUE_NUMBER_FLOAT && !(out.getType() instanceof DecimalType)) {
+        } else if (token == JsonToken.VALUE_NUMBER_FLOAT
+                && !(out.getType() instanceof DecimalType)
+                && out.getType() != SimpleType.NUMBER) {
             NumericCasts.writeDouble(parser.getDoubleValue(), DOUBLE, out);
         } else {
             NumericCasts.writeExact(

@@ -8,6 +8,7 @@ import static dev.bobbin.functions.kernel.Errors.createInvalidCastError;
 import static dev.bobbin.functions.kernel.Errors.createOutOfRangeError;
 
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.vector.DoubleVector;
@@ -95,6 +96,8 @@ public final class NumericCasts {
             out.writeBoolean(value.signum() != 0);
         } else if (Types.isFloatingPoint(type)) {
             out.writeDouble(type == REAL ? (double) value.floatValue() : value.doubleValue());
+        } else if (type == SimpleType.NUMBER) {
+            out.writeNumber(value);
         } else if (type instanceof DecimalType) {
             // These tests avoid expanding a huge exponent.
             long integerDigits = (long) value.precision() - value.scale();

@@ -14,6 +14,7 @@ import com.google.common.base.Ascii;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimeType;
@@ -69,6 +70,9 @@ public final class TextCasts {
         if (Types.isFloatingPoint(from)) {
             return KernelFactory.of((in, out) -> writeWhole(formatFloatingPoint(in.getDouble(0), from), out));
         }
+        if (from == SimpleType.NUMBER) {
+            return KernelFactory.of((in, out) -> writeWhole(Numbers.format(in.getBytes(0)), out));
+        }
         if (from.getRepresentation() != Representation.LONG
                 && from.getRepresentation() != Representation.INT128
                 && !ValueFormatter.isFormattedBytes(from)) {
@@ -94,7 +98,11 @@ public final class TextCasts {
                     : KernelFactory.IDENTITY;
         }
         boolean onlyFromVarchar = to instanceof DecimalType || to instanceof TimeType || to == SimpleType.UUID;
-        boolean parsable = onlyFromVarchar || Casts.isNumberOrBoolean(to) || to == DATE || to instanceof TimestampType;
+        boolean parsable = onlyFromVarchar
+                || Casts.isNumberOrBoolean(to)
+                || to == SimpleType.NUMBER
+                || to == DATE
+                || to instanceof TimestampType;
         if (!parsable || (onlyFromVarchar && from instanceof CharType)) {
             return null;
         }
@@ -135,6 +143,7 @@ public final class TextCasts {
             checkArgument(text.length() <= ValueLimits.MAX_PARSED_LENGTH);
             switch (out.getType()) {
                 case DecimalType _ -> NumericCasts.writeExact(new BigDecimal(text.trim()), out);
+                case SimpleType.NUMBER -> out.writeNumber(Numbers.parse(text.trim()));
                 case TimestampType type ->
                     writeParsedTime(DateTimeParser.parseTimestamp(text), type.withZone(), sessionZoneKey, out);
                 case TimeType type -> {

@@ -10,7 +10,9 @@ import static dev.bobbin.core.type.SimpleType.UNKNOWN;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
@@ -21,6 +23,7 @@ import dev.bobbin.functions.json.JsonWriter;
 import dev.bobbin.functions.kernel.Decimals;
 import dev.bobbin.functions.kernel.Elements;
 import dev.bobbin.functions.kernel.KernelFactory;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -64,7 +67,7 @@ public final class ToJsonCast {
             case MapType map -> isKeyType(map.keyType()) && isSupported(map.valueType());
             case RowType row -> row.getFieldTypes().stream().allMatch(ToJsonCast::isSupported);
             case TimestampType timestamp -> !timestamp.withZone();
-            default -> isKeyType(type) || type == JSON || type == DATE;
+            default -> isKeyType(type) || type == SimpleType.NUMBER || type == JSON || type == DATE;
         };
     }
 
@@ -79,6 +82,7 @@ public final class ToJsonCast {
             case DecimalType decimal ->
                 (values, index, generator) -> generator.writeNumber(
                         Decimals.read(values.vector().getBase(), values.getBaseRow(index), decimal.scale()));
+            case SimpleType.NUMBER -> ToJsonCast::writeNumber;
             case DOUBLE -> (values, index, generator) -> generator.writeNumber(values.getDouble(index));
             case REAL -> (values, index, generator) -> generator.writeNumber((float) values.getDouble(index));
             case Type _
@@ -125,6 +129,15 @@ public final class ToJsonCast {
             }
             generator.writeEndObject();
         };
+    }
+
+    private static void writeNumber(Elements values, int index, JsonGenerator generator) {
+        byte[] bytes = values.getSlice(index).getBytes();
+        if (Numbers.decode(bytes) instanceof BigDecimal finite) {
+            generator.writeNumber(finite.toString());
+        } else {
+            generator.writeString(Numbers.format(bytes));
+        }
     }
 
     private static void writeFormatted(Elements values, int index, JsonGenerator generator) {

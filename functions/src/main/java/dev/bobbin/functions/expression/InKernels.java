@@ -92,13 +92,16 @@ final class InKernels {
                     Arrays.stream(longs.values(), 0, longs.size()).sorted().toArray();
             return createLongKernel(values);
         }
-        if (!hasNull && candidates instanceof BytesVector texts && texts.size() <= MAX_SCANNED_TEXT_COUNT) {
+        if (!hasNull
+                && !Types.hasNan(type)
+                && candidates instanceof BytesVector texts
+                && texts.size() <= MAX_SCANNED_TEXT_COUNT) {
             return createTextKernel(texts);
         }
         ValueSet set = ValueSet.of(elements);
-        boolean floatingPoint = Types.isFloatingPoint(type);
         return new RowKernel(call, (in, out) -> {
-            boolean found = set.find(in.getSingleton(0), 0) >= 0 && !(floatingPoint && Double.isNaN(in.getDouble(0)));
+            Elements value = in.getSingleton(0);
+            boolean found = set.find(value, 0) >= 0 && !value.isNan(0);
             out.writeTernary((found || !hasNull) ? Boolean.valueOf(found) : null);
         });
     }

@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
@@ -19,6 +20,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.Literal;
 import dev.bobbin.plan.expression.Operators;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -166,7 +168,9 @@ final class PartialCalls {
     }
 
     private static boolean isZero(Value value) {
-        return value.equals(Value.of(0)) || value.equals(new Value.Int128Value(0, 0));
+        return value.equals(Value.of(0))
+                || value.equals(new Value.BytesValue(Numbers.encode(BigDecimal.ZERO)))
+                || value.equals(new Value.Int128Value(0, 0));
     }
 
     private static Set<String> splitNames(String names) {

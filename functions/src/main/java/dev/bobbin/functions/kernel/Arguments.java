@@ -2,6 +2,7 @@ package dev.bobbin.functions.kernel;
 
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.ArrayVector;
 import dev.bobbin.core.vector.BooleanVector;
@@ -105,6 +106,11 @@ public final class Arguments {
     /** Returns a decimal or an integer. */
     public BigDecimal getDecimal(int index) {
         return Decimals.read(vectors[index], row, Decimals.getScale(getType(index)));
+    }
+
+    /** Returns a value of the type {@code number}. */
+    public Number getNumber(int index) {
+        return Numbers.decode(getBytes(index));
     }
 
     public Slice getSlice(int index) {

@@ -2,8 +2,11 @@ package dev.bobbin.functions.kernel;
 
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.Types;
 import dev.bobbin.core.vector.ArrayVector;
 import dev.bobbin.core.vector.BooleanVector;
 import dev.bobbin.core.vector.BytesVector;
@@ -79,6 +82,14 @@ public record Elements(Type type, Vector vector, int start, int size) {
 
     public double getDouble(int index) {
         return ((DoubleVector) getBase()).values()[getBaseRow(index)];
+    }
+
+    /** Returns whether a non-null element is NaN. */
+    public boolean isNan(int index) {
+        return type == SimpleType.NUMBER
+                ? getBase() instanceof BytesVector bytes
+                        && Numbers.isNan(bytes.data(), bytes.starts()[getBaseRow(index)])
+                : Types.isFloatingPoint(type) && Double.isNaN(getDouble(index));
     }
 
     public String getString(int index) {

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.ArrayVectorBuilder;
@@ -143,6 +144,15 @@ public final class Output {
 
     public void writeBytes(byte[] data, int start, int length) {
         ((BytesVectorBuilder) builder).appendBytes(data, start, length);
+    }
+
+    /** Writes a value of the type {@code number}. */
+    public void writeNumber(Number value) {
+        try {
+            writeBytes(Numbers.encode(value));
+        } catch (ArithmeticException _) {
+            throw Errors.createOutOfRangeError("The exponent is out of range for number");
+        }
     }
 
     public void writeBytes(byte[] value) {

@@ -23,7 +23,8 @@ public final class Ternary {
             case ROW -> testAll(getFieldCount(left), k -> isEqual(left.getField(i, k), 0, right.getField(j, k), 0));
             case MAP -> areMapsEqual(left, i, right, j);
             default ->
-                Elements.isNotDistinct(left.type(), left.vector(), left.start() + i, right.vector(), right.start() + j);
+                Elements.isNotDistinct(left.type(), left.vector(), left.start() + i, right.vector(), right.start() + j)
+                        && !left.isNan(i);
         };
     }
 
@@ -53,7 +54,7 @@ public final class Ternary {
         if (Types.isFloatingPoint(left.type())) {
             return orEqual ? left.getDouble(i) <= right.getDouble(j) : left.getDouble(i) < right.getDouble(j);
         }
-        return left.compare(i, right, j) < (orEqual ? 1 : 0);
+        return left.compare(i, right, j) < (orEqual ? 1 : 0) && !right.isNan(j);
     }
 
     /** Returns the conjunction of {@code count} tests. */

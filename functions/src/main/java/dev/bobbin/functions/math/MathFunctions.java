@@ -8,6 +8,7 @@ import dev.bobbin.functions.kernel.BoundCall;
 import dev.bobbin.functions.kernel.DoubleKernels;
 import dev.bobbin.functions.kernel.Integers;
 import dev.bobbin.functions.kernel.RowFunction;
+import dev.bobbin.functions.operator.NumberOperators;
 import dev.bobbin.functions.signature.Declarations;
 import java.util.SplittableRandom;
 import java.util.function.DoubleBinaryOperator;
@@ -95,6 +96,9 @@ public final class MathFunctions {
     }
 
     private static void addClassification(Declarations.Builder function, DoublePredicate test) {
-        function.addScalar("(double) -> boolean", (in, out) -> out.writeBoolean(test.test(in.getDouble(0))));
+        function.addScalar("(double) -> boolean", (in, out) -> out.writeBoolean(test.test(in.getDouble(0))))
+                .addScalar(
+                        "(number) -> boolean",
+                        (in, out) -> out.writeBoolean(test.test(NumberOperators.toSignOrSpecial(in.getNumber(0)))));
     }
 }

@@ -4,6 +4,7 @@ import static dev.bobbin.core.type.SimpleType.DOUBLE;
 import static dev.bobbin.core.type.SimpleType.REAL;
 
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.functions.kernel.Arguments;
 import dev.bobbin.functions.kernel.BatchFunction;
@@ -17,6 +18,7 @@ import dev.bobbin.functions.kernel.Rescaler;
 import dev.bobbin.functions.kernel.RowFunction;
 import dev.bobbin.functions.kernel.RowKernel;
 import dev.bobbin.functions.kernel.WideNumber;
+import dev.bobbin.functions.operator.NumberOperators;
 import dev.bobbin.functions.signature.Declarations;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Rounding, absolute values and signs, for every numeric type. */
 public final class RoundingFunctions {
     private static final String DECIMAL_TO_INTEGER = "(decimal(p,s)) -> decimal(rp,0)";
+    private static final String NUMBER_TO_NUMBER = "(number) -> number";
 
     private RoundingFunctions() {}
 
@@ -61,6 +64,20 @@ public final class RoundingFunctions {
             round.addKernel(unary, RoundingFunctions::createDoubleRounding)
                     .addKernel("(" + type + ", integer) -> " + type, RoundingFunctions::createDoubleRounding);
         }
+        abs.addScalar(
+                NUMBER_TO_NUMBER,
+                (in, out) -> out.writeNumber(
+                        in.getNumber(0) instanceof BigDecimal finite
+                                ? finite.abs()
+                                : (Number) Math.abs(in.getNumber(0).doubleValue())));
+        sign.addScalar(
+                NUMBER_TO_NUMBER,
+                (in, out) -> out.writeNumber(Math.signum(NumberOperators.toSignOrSpecial(in.getNumber(0)))));
+        ceiling.addScalar(NUMBER_TO_NUMBER, createNumberRounding(RoundingMode.CEILING));
+        floor.addScalar(NUMBER_TO_NUMBER, createNumberRounding(RoundingMode.FLOOR));
+        truncate.addScalar(NUMBER_TO_NUMBER, createNumberRounding(RoundingMode.DOWN));
+        round.addScalar(NUMBER_TO_NUMBER, createNumberRounding(RoundingMode.HALF_UP))
+                .addScalar("(number, integer) -> number", createNumberRounding(RoundingMode.HALF_UP));
         abs.addScalar(
                 "(decimal(p,s)) -> decimal(p,s)",
                 (in, out) -> Decimals.writeWithSign(
@@ -134,6 +151,17 @@ public final class RoundingFunctions {
             }
         };
         return KernelFactory.of(function, call -> findRescaler(call, mode));
+    }
+
+    private static RowFunction createNumberRounding(RoundingMode mode) {
+        return (in, out) -> {
+            Number value = in.getNumber(0);
+            int minScale = Numbers.MIN_SCALE - Numbers.MAX_PRECISION - 1;
+            out.writeNumber(
+                    value instanceof BigDecimal finite
+                            ? finite.setScale(Math.clamp(in.getLong(1, 0), minScale, finite.scale()), mode)
+                            : value);
+        };
     }
 
     private static BigDecimal roundDecimal(Arguments in, RoundingMode mode) {

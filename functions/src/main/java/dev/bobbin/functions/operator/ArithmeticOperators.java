@@ -46,6 +46,7 @@ public final class ArithmeticOperators {
         Declarations.Builder divide = functions.define(Operators.DIVIDE, "Quotient");
         Declarations.Builder modulus = functions.define(Operators.MODULUS + "|mod", MODULUS_DESCRIPTION);
         Declarations.Builder negate = functions.define(Operators.NEGATE, "Negation");
+        NumberOperators.declareFunctions(add, subtract, multiply, divide, modulus, negate);
         IntBinaryOperator sumBitCount = (left, right) -> Math.max(left, right) + 1;
         for (Type type : List.of(BIGINT, INTEGER, SMALLINT, TINYINT, INTERVAL_DAY_TO_SECOND, INTERVAL_YEAR_TO_MONTH)) {
             add.addKernel(getBinarySignature(type), createChecked(LongLoops::add, sumBitCount, Math::addExact));

@@ -2,6 +2,7 @@ package dev.bobbin.functions.operator;
 
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.BooleanVector;
 import dev.bobbin.core.vector.BytesVector;
@@ -80,6 +81,8 @@ final class ComparisonKernel implements Kernel {
             compareWords(words, (Int128Vector) right, size, results);
         } else if (left instanceof DoubleVector doubles) {
             compareDoubles(doubles.values(), ((DoubleVector) right).values(), size, results);
+        } else if (type == SimpleType.NUMBER) {
+            return generalKernel.apply(arguments, size, nulls);
         } else if (left instanceof BytesVector bytes && relation.isEquality()) {
             testBytesEquality(bytes, (BytesVector) right, size, relation == Relation.NOT_EQUAL, results);
         } else if (left instanceof BytesVector bytes && !(type instanceof CharType)) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.functions.kernel.FunctionErrorCode;
 import java.util.ArrayList;
@@ -37,6 +38,10 @@ public final class OverloadResolver {
                     "Unexpected parameters (%s) for function %s. Expected: %s"
                             .formatted(actualTypes, name, listSignatures(name, overloads)));
         }
+        // Exact numbers coerce to both double and number, of which neither is more specific.
+        if (!matches.stream().allMatch(OverloadResolver::takesNumber)) {
+            matches.removeIf(OverloadResolver::takesNumber);
+        }
         List<OverloadMatch> best = resolveNullArguments(getMostSpecific(matches), arguments);
         if (best.size() > 1) {
             throw new BobbinException(
@@ -52,6 +57,10 @@ public final class OverloadResolver {
                                                     .toList())));
         }
         return best.getFirst();
+    }
+
+    private static boolean takesNumber(OverloadMatch match) {
+        return match.argumentTypes().contains(SimpleType.NUMBER);
     }
 
     private static String listSignatures(String name, List<Overload> overloads) {

@@ -19,6 +19,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.math.DoubleMath;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimeType;
 import dev.bobbin.core.type.TimestampType;
@@ -180,6 +181,7 @@ public final class FormattingFunctions {
             case TimeType _ -> formatValue(in, index);
             case VarcharType _, CharType _ -> Utf8.getPadded(in, index).toStringUtf8();
             case JSON -> in.getString(index);
+            case SimpleType.NUMBER -> Numbers.format(in.getBytes(index));
             case SimpleType.UUID, SimpleType.IPADDRESS, INTERVAL_DAY_TO_SECOND, INTERVAL_YEAR_TO_MONTH ->
                 formatValue(in, index);
             default -> throw createNotSupportedError("Type not supported for formatting: " + type);

@@ -16,10 +16,10 @@ import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.Json;
-import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.SegmentOptions;
 import dev.bobbin.http.protocol.StatementResponse;
+import dev.bobbin.http.protocol.TypeCapabilities;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -121,8 +121,7 @@ public final class ProcedureCalls {
                 statement.baseUri(),
                 new QueryId(queryId),
                 SegmentOptions.appendParameters(
-                        DatetimeCapability.formatQueryString(DatetimeCapability.isParametric(statement.session())),
-                        statement.findSegmentOptions())));
+                        TypeCapabilities.of(statement.session()).formatQueryString(), statement.findSegmentOptions())));
     }
 
     static HttpReply createAttachReply(String baseUri, QueryId queryId, String queryString) {

@@ -42,13 +42,13 @@ import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.ResponseBudget;
 import dev.bobbin.http.Routes;
-import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.SegmentOptions;
 import dev.bobbin.http.protocol.ServerInfo;
 import dev.bobbin.http.protocol.StatementResponse;
 import dev.bobbin.http.protocol.SubmissionTokens;
+import dev.bobbin.http.protocol.TypeCapabilities;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -631,8 +631,7 @@ public final class StatementProxy {
     }
 
     private static String copyQueryString(HttpCall call) {
-        return SegmentOptions.appendParameters(
-                DatetimeCapability.copyQueryString(call), SegmentOptions.findInUrl(call));
+        return SegmentOptions.appendParameters(TypeCapabilities.copyQueryString(call), SegmentOptions.findInUrl(call));
     }
 
     private String getBaseUri(HttpCall call) {

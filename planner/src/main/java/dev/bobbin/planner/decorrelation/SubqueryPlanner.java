@@ -112,7 +112,8 @@ public final class SubqueryPlanner {
             return negated ? Calls.not(compared) : compared;
         };
         if ((ExpressionProperties.isNested(operand.type()) && !(isEquality && isFlatRow(operand.type())))
-                || (!isEquality && !Types.isOrderable(operand.type()))) {
+                // The maximum of numbers can be NaN, which bounds nothing.
+                || (!isEquality && (!Types.isOrderable(operand.type()) || operand.type() == SimpleType.NUMBER))) {
             return planAnyByExists(compute.build(), operand, test, Reproducibility.makeCopyable(pruned));
         }
         if (!isEquality) {

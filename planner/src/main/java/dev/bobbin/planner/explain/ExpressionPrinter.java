@@ -2,6 +2,7 @@ package dev.bobbin.planner.explain;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
@@ -111,6 +112,8 @@ final class ExpressionPrinter {
                 String text = ValueFormatter.format(type, literal.value());
                 yield Types.isNumeric(type) ? text : "%s '%s'".formatted(type, text);
             }
+            case Value.BytesValue(byte[] bytes)
+            when type == SimpleType.NUMBER -> "number '%s'".formatted(Numbers.format(bytes));
             case Value.BytesValue bytes ->
                 Types.isText(type) || type == SimpleType.JSON
                         ? "'"

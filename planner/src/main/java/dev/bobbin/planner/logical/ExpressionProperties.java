@@ -79,7 +79,7 @@ public final class ExpressionProperties {
     /** Returns whether each value of {@code type} equals itself and no other one, unlike NaN, zero or a zoned time. */
     public static boolean hasExactEquality(Type type) {
         return switch (type) {
-            case SimpleType _ -> !Types.isFloatingPoint(type);
+            case SimpleType _ -> !Types.hasNan(type);
             case DecimalType _, VarcharType _, CharType _ -> true;
             case TimeType time -> !time.withZone();
             case TimestampType timestamp -> !timestamp.withZone();

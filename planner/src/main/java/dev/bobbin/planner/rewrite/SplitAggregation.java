@@ -49,8 +49,8 @@ final class SplitAggregation {
             case AggregateNames.COUNT, AggregateNames.COUNT_IF, AggregateNames.ANY_VALUE, "bool_and", "bool_or" -> true;
             case AggregateNames.MIN, AggregateNames.MAX ->
                 aggregation.arguments().size() == 1;
-            // A REAL sum is accumulated as a DOUBLE, so rounding it between the steps would change it.
-            case AggregateNames.SUM -> type != SimpleType.REAL;
+            // These sums are accumulated with more digits, so rounding them between the steps would change them.
+            case AggregateNames.SUM -> type != SimpleType.REAL && type != SimpleType.NUMBER;
             case SumStates.SUM_STATE -> true;
             // The sum of wider decimals may not fit a decimal, although their average does.
             case AggregateNames.AVG ->

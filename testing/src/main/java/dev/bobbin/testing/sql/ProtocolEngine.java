@@ -58,7 +58,7 @@ public record ProtocolEngine(URI server, String catalog, String schema, String t
                 .header("X-Trino-Catalog", catalog)
                 .header("X-Trino-Schema", schema)
                 .header("X-Trino-Time-Zone", timeZone)
-                .header("X-Trino-Client-Capabilities", "PARAMETRIC_DATETIME");
+                .header("X-Trino-Client-Capabilities", "PARAMETRIC_DATETIME,NUMBER");
         try {
             HttpResponse<String> response = CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofString());
             if (response.statusCode() != 200) {

@@ -59,13 +59,14 @@ record CsvExportFormat(List<Column> columns, ExportOptions options) implements E
     private static Type getWrittenType(Column column) {
         Type type = column.type();
         if (type instanceof ArrayType
+                || type == SimpleType.NUMBER
                 || type instanceof MapType
                 || type instanceof RowType
                 || type == SimpleType.JSON
                 || !FunctionRegistry.canCast(type, VarcharType.VARCHAR)) {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED,
-                    "'%s' has the type %s, which a CSV export does not support; convert it to text, as with json_format or to_hex"
+                    "'%s' has the type %s, which a CSV export does not support; convert it with CAST, json_format or to_hex"
                             .formatted(column.name(), type));
         }
         return Types.isFloatingPoint(type) ? type : VarcharType.VARCHAR;
