@@ -100,6 +100,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A claim that no disk carries](claim-identity.md)
 - [ORC and Hive tables without Hadoop](orc-and-hive-without-hadoop.md)
 - [Delta Lake and PostgreSQL as sources](delta-and-postgresql.md)
+- [The type `number`, and text that is not a key](number-type.md)
 
 ## Clients and operation
 

@@ -88,6 +88,11 @@ public interface Catalog {
         return false;
     }
 
+    /** Returns whether releases up to 0.5.0 compared the values of one of the table's columns as text, which could give wrong rows. */
+    default boolean hadInexactColumns(String schema, String table) {
+        return false;
+    }
+
     /** Returns what distinguishes a table or a view from any other that has had its name. Only catalogs with materialized views know it. */
     default Optional<String> findIdentity(String schema, String name) {
         return Optional.empty();

@@ -44,6 +44,7 @@ public record MaterializedView(
      * @param catalogProperties those of the refresh's session that can change the rows of a source. Null in a refresh of release 0.4.0,
      *     which has not recorded all that its rows depend on
      * @param functionPath the schemas of {@code sql.path}, or null if no stored function was found through it
+     * @param analysisVersion {@link #ANALYSIS_VERSION}, or null in a refresh of a release up to 0.5.0
      */
     public record Refresh(
             long startEpochMillis,
@@ -52,7 +53,10 @@ public record MaterializedView(
             @Nullable String timeZone,
             @Nullable String locale,
             @Nullable Map<String, String> catalogProperties,
-            @Nullable List<String> functionPath) {}
+            @Nullable List<String> functionPath,
+            @Nullable Integer analysisVersion) {
+        public static final int ANALYSIS_VERSION = 1;
+    }
 
     public enum SourceKind {
         TABLE,

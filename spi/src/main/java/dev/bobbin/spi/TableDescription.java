@@ -79,6 +79,11 @@ public interface TableDescription {
         return Map.of();
     }
 
+    /** Returns the cause and the remedy if a query must not test {@code column} for equality, because equal values can have different text. */
+    default Optional<String> findKeyError(Column column) {
+        return Optional.empty();
+    }
+
     /** Returns the paths of the other parts of {@code column} whose order only a scan can {@linkplain Table#verifyOrders verify}. */
     default List<List<Integer>> listUnverifiedOrders(Column column) {
         return List.of();

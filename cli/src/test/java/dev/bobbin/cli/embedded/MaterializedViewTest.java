@@ -533,7 +533,7 @@ class MaterializedViewTest {
                         null))
                 .toList();
         MaterializedView view = stored.view()
-                .withRefresh(new MaterializedView.Refresh(epochMillis, true, sources, null, null, null, null));
+                .withRefresh(new MaterializedView.Refresh(epochMillis, true, sources, null, null, null, null, null));
         WritePlan write = catalog.beginMaterializeView(
                 "0".repeat(32), "open", "mv", stored.definition(), view, SaveMode.REPLACE, stored.table());
         assertThat(catalog.commit(write.handle(), List.of(), () -> {})).isInstanceOf(CommitResult.Committed.class);

@@ -119,7 +119,10 @@ record ExpectedResults(TrinoFunctions trino, Call call, List<Value> arguments) {
     }
 
     private Result roundExactly() {
-        int scale = Math.clamp(parseNumber(1).longValue(), -MAX_SCALE, MAX_SCALE);
+        int scale = Math.clamp(
+                parseNumber(1).longValue(),
+                -MAX_SCALE,
+                Math.max(MAX_SCALE, parseNumber(0).scale()));
         return trino.castText(
                 parseNumber(0).setScale(scale, HALF_UP).stripTrailingZeros().toPlainString(), call.type());
     }

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Iterables;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
@@ -30,6 +31,7 @@ final class ValueComparison {
             case Value.NullValue _ -> "NULL";
             case Value.BooleanValue(boolean truth) -> String.valueOf(truth);
             case Value.DoubleValue(double number) -> String.valueOf(number);
+            case Value.BytesValue bytes when type == SimpleType.NUMBER -> Numbers.format(bytes.value());
             case Value.BytesValue bytes ->
                 type == VARBINARY || type == SimpleType.UUID
                         ? "x'" + HexFormat.of().formatHex(bytes.value()) + "'"

@@ -2,6 +2,8 @@ package dev.bobbin.connectors.postgresql;
 
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.core.type.ArrayType;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
@@ -50,7 +52,7 @@ record PostgresCatalog(String name, PostgresDatabase database, PostgresTypes typ
                                     table,
                                     RecordCodec.encode(found.get().relation())),
                             metadata.listAncestors(found.get()),
-                            found.get().misorderedColumnNames()));
+                            found.get()));
         });
     }
 
@@ -58,6 +60,18 @@ record PostgresCatalog(String name, PostgresDatabase database, PostgresTypes typ
     public Optional<TableDefinition> findTableDefinition(Session session, String schema, String table) {
         return queryMetadata(metadata -> metadata.findTable(schema, table))
                 .map(PostgresMetadata.Description::definition);
+    }
+
+    @Override
+    public boolean hadInexactColumns(String schema, String table) {
+        return queryMetadata(metadata -> metadata.findTable(schema, table))
+                .filter(found -> !found.misorderedColumnNames().isEmpty()
+                        || !found.inexactColumnNames().isEmpty()
+                        || found.definition().columns().stream()
+                                .map(column ->
+                                        column.type() instanceof ArrayType array ? array.elementType() : column.type())
+                                .anyMatch(type -> type == SimpleType.NUMBER))
+                .isPresent();
     }
 
     @Override

@@ -2,6 +2,8 @@ package dev.bobbin.connectors.postgresql;
 
 import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.Type;
 import dev.bobbin.filesystem.StorageConfig;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.registry.CatalogConfig;
@@ -44,7 +46,7 @@ public final class PostgresConnector implements Connector {
             "catalog.<name>.decimal-default-scale",
             null,
             0,
-            "Scale of the decimal(38) as which a PostgreSQL numeric without a precision, or with one over 38, is read. Without this key, that type is unsupported.");
+            "Scale of the decimal(38) as which a PostgreSQL numeric without a precision, or with one over 38, is read. Without this key, it is read as number.");
 
     /** The driver logs a URL that lacks this form, with any password in it. */
     private static final Pattern URL_FORM =
@@ -104,7 +106,7 @@ public final class PostgresConnector implements Connector {
         }
         return new PostgresTypes(
                 handling.equals("IGNORE"),
-                scale.map(digits -> new DecimalType(DecimalType.MAX_PRECISION, digits))
-                        .orElse(null));
+                scale.<Type>map(digits -> new DecimalType(DecimalType.MAX_PRECISION, digits))
+                        .orElse(SimpleType.NUMBER));
     }
 }

@@ -49,6 +49,7 @@ record PostgresFilters(List<PostgresColumn> columns, boolean isUtf8) {
     static boolean hasSameOrder(Type type, boolean isUtf8) {
         return Types.isIntegral(type)
                 || type instanceof DecimalType
+                || type == SimpleType.NUMBER
                 || type == SimpleType.DATE
                 || type instanceof TimestampType
                 || (type instanceof VarcharType && isUtf8);
@@ -105,7 +106,7 @@ record PostgresFilters(List<PostgresColumn> columns, boolean isUtf8) {
             return null;
         }
         String sql = "%s %s %s".formatted(column.getOrderingSql(), operator, literal);
-        if (Types.isFloatingPoint(column.column().type())) {
+        if (Types.hasNan(column.column().type())) {
             // PostgreSQL's NaN is greater than every number.
             return literal.equals("NULL") ? sql : "%s AND %s <> 'NaN'".formatted(sql, column.sql());
         }

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.postgresql;
 import com.google.common.base.Utf8;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
@@ -41,6 +42,9 @@ final class PostgresLiterals {
                     case Value.Int128Value unscaled
                     when type instanceof DecimalType decimal ->
                         new BigDecimal(unscaled.toBigInteger(), decimal.scale()).toPlainString();
+                    case Value.BytesValue(byte[] bytes)
+                    when type == SimpleType.NUMBER && Numbers.decode(bytes) instanceof BigDecimal finite ->
+                        "'%s'::numeric".formatted(finite);
                     case Value.DoubleValue(double number)
                     when !Double.isNaN(number) -> "'%s'::float8".formatted(number);
                     case Value.LongValue(long day)

@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -70,7 +71,8 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
     /** A domain has its base type. The quantities are numbers, times and intervals; {@code regclass} and its like print names. */
     private static final String COLUMNS = """
             SELECT attname, CASE WHEN base.typnamespace = 'pg_catalog'::regnamespace THEN base.typname ELSE '' END AS type_name,
-                greatest(atttypmod, declared.typtypmod) AS modifier, base.typtype = 'e' AS is_enum,
+                greatest(atttypmod, declared.typtypmod) AS modifier, base.typtype = 'e' AS is_enum, base.typname AS base_name,
+                EXISTS (SELECT FROM pg_catalog.pg_type element WHERE element.oid = base.typelem AND element.typtype = 'e') AS is_enum_array,
                 base.typcategory IN ('N', 'D', 'T') AND base.typname !~ '^reg' AS is_quantity,
                 coalesce(collisdeterministic, true) AS is_deterministic, attnotnull, col_description(attrelid, attnum) AS comment
             FROM pg_catalog.pg_attribute
@@ -92,11 +94,17 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
     /**
      * @param id the relation's OID
      * @param misorderedColumnNames the columns of numbers, times or intervals that are read as text
+     * @param inexactColumnNames the columns that are read as text, which can differ between equal values
      */
     record Description(
-            String id, PostgresRelation relation, TableDefinition definition, Set<String> misorderedColumnNames) {}
+            String id,
+            PostgresRelation relation,
+            TableDefinition definition,
+            Set<String> misorderedColumnNames,
+            Set<String> inexactColumnNames) {}
 
-    private record Attribute(PostgresColumn column, ColumnDefinition definition, boolean isMisordered) {}
+    private record Attribute(
+            PostgresColumn column, ColumnDefinition definition, boolean isMisordered, boolean isInexact) {}
 
     private interface RowMapper<T> {
         T mapRow(ResultSet row) throws SQLException;
@@ -172,15 +180,20 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                                                 .toList(),
                                         row.getString(3),
                                         Collections.emptySortedMap()),
-                                attributes.stream()
-                                        .filter(Attribute::isMisordered)
-                                        .map(attribute -> attribute.definition().name())
-                                        .collect(Collectors.toUnmodifiableSet())),
+                                selectNames(attributes, Attribute::isMisordered),
+                                selectNames(attributes, Attribute::isInexact)),
                         id)
                 .stream()
                 .findFirst()
                 .orElseThrow(() -> new BobbinException(
                         StandardErrorCode.TABLE_NOT_FOUND, "Table %s was dropped".formatted(sqlName)));
+    }
+
+    private static Set<String> selectNames(List<Attribute> attributes, Predicate<Attribute> predicate) {
+        return attributes.stream()
+                .filter(predicate)
+                .map(attribute -> attribute.definition().name())
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     List<Table.Ancestor> listAncestors(Description table) throws SQLException {
@@ -206,7 +219,11 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                         row.getBoolean("is_deterministic")),
                 new ColumnDefinition(
                         column.name(), column.type(), !row.getBoolean("attnotnull"), row.getString("comment")),
-                type.isEmpty() && row.getBoolean("is_quantity")));
+                type.isEmpty() && row.getBoolean("is_quantity"),
+                type.isEmpty()
+                        && !row.getBoolean("is_enum")
+                        && !row.getBoolean("is_enum_array")
+                        && !PostgresTypes.hasCanonicalText(row.getString("base_name"))));
     }
 
     /** Gives the text that PostgreSQL's clients get. A cast can differ, as that of {@code inet} adds a prefix length. */

@@ -5,6 +5,7 @@ import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
@@ -83,7 +84,7 @@ record PostgresQuery(PostgresRelation relation, String source, List<PostgresColu
         return type instanceof VarcharType
                 || type instanceof CharType
                 || type instanceof DecimalType
-                || Types.isFloatingPoint(type);
+                || Types.hasNan(type);
     }
 
     /** Returns empty unless PostgreSQL gives the same groups and values as Bobbin. */
@@ -133,7 +134,9 @@ record PostgresQuery(PostgresRelation relation, String source, List<PostgresColu
             case "count" -> call.distinct() ? translateKey(argument) : Optional.of(column.sql());
             case "sum" ->
                 Optional.of(column.sql())
-                        .filter(_ -> Types.isIntegral(argument.type()) || argument.type() instanceof DecimalType);
+                        .filter(_ -> Types.isIntegral(argument.type())
+                                || argument.type() instanceof DecimalType
+                                || argument.type() == SimpleType.NUMBER);
             case "min", "max" ->
                 Optional.of(column.getOrderingSql())
                         .filter(_ -> PostgresFilters.hasSameOrder(argument.type(), relation.isUtf8()));

@@ -18,7 +18,6 @@ import dev.bobbin.spi.split.SplitSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /** A table or a view with the offers that it has accepted. Its estimates are PostgreSQL's own, so planning reads none of its rows. */
@@ -28,20 +27,27 @@ final class PostgresTable implements Table {
 
     private static final String ORDER_ERROR =
             "its type in PostgreSQL is unsupported, so its numbers, times or intervals are read as text, which has another order."
-                    + " Convert the values with CAST, here or in a view of the database, or set the catalog's decimal-default-scale for a numeric";
+                    + " Convert the values with CAST, here or in a view of the database";
+
+    private static final String KEY_ERROR =
+            "its type in PostgreSQL is unsupported, so it is read as text, which can differ between equal values."
+                    + " Convert the values in a view of the database, or compare their text with a CAST to varchar(n) or || ''";
 
     private final PostgresCatalog catalog;
     private final TableHandle handle;
     private final List<Ancestor> ancestors;
-    private final Set<String> misorderedColumnNames;
+    private final PostgresMetadata.Description description;
     private final PostgresQuery query;
     private final Supplier<Long> rowCount;
     private final Supplier<Map<String, ColumnStatistics>> statistics;
 
     PostgresTable(
-            PostgresCatalog catalog, TableHandle handle, List<Ancestor> ancestors, Set<String> misorderedColumnNames) {
+            PostgresCatalog catalog,
+            TableHandle handle,
+            List<Ancestor> ancestors,
+            PostgresMetadata.Description description) {
         this.ancestors = ancestors;
-        this.misorderedColumnNames = misorderedColumnNames;
+        this.description = description;
         this.catalog = catalog;
         this.handle = handle;
         query = PostgresQuery.create(handle);
@@ -89,7 +95,13 @@ final class PostgresTable implements Table {
 
     @Override
     public Map<List<Integer>, String> getOrderErrors(Column column) {
-        return misorderedColumnNames.contains(column.name()) ? Map.of(List.of(), ORDER_ERROR) : Map.of();
+        return description.misorderedColumnNames().contains(column.name()) ? Map.of(List.of(), ORDER_ERROR) : Map.of();
+    }
+
+    @Override
+    public Optional<String> findKeyError(Column column) {
+        return Optional.of(KEY_ERROR)
+                .filter(_ -> description.inexactColumnNames().contains(column.name()));
     }
 
     @Override
@@ -139,7 +151,7 @@ final class PostgresTable implements Table {
     }
 
     private Table withPushdown(Pushdown pushdown) {
-        return new PostgresTable(catalog, handle.withPushdown(pushdown), ancestors, misorderedColumnNames);
+        return new PostgresTable(catalog, handle.withPushdown(pushdown), ancestors, description);
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.Numbers;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimeType;
 import dev.bobbin.core.type.TimestampType;
@@ -56,6 +57,8 @@ final class PostgresValues {
             .appendPattern(" G")
             .toFormatter(Locale.ENGLISH);
 
+    private static final CharMatcher INSIGNIFICANT_CHARACTERS = CharMatcher.anyOf("-0.");
+
     interface ValueReader {
         /** @throws ArithmeticException if the type cannot hold the value */
         Value readValue(ResultSet row, int index) throws SQLException;
@@ -84,6 +87,7 @@ final class PostgresValues {
             case CharType _ -> mapTexts(text -> Value.of(CharMatcher.is(' ').trimTrailingFrom(text)));
             case DecimalType decimal ->
                 mapValues((row, index) -> row.getBigDecimal(index), number -> toDecimal(decimal, number));
+            case SimpleType.NUMBER -> mapTexts(PostgresValues::toNumber);
             case TimeType _ -> mapTemporals(LocalTime.class, LocalTime::from, PostgresValues::toTime);
             case TimestampType timestamp
             when timestamp.withZone() ->
@@ -104,6 +108,7 @@ final class PostgresValues {
     static boolean canBeUnreadable(Type type) {
         return type == SimpleType.DATE
                 || type instanceof DecimalType
+                || type == SimpleType.NUMBER
                 || type instanceof TimeType
                 || type instanceof TimestampType
                 || type == SimpleType.JSON
@@ -111,7 +116,9 @@ final class PostgresValues {
     }
 
     static StandardErrorCode getErrorCode(Type type) {
-        return Types.isNumeric(type) ? StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE : StandardErrorCode.NOT_SUPPORTED;
+        return Types.isNumeric(type) || type == SimpleType.NUMBER
+                ? StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE
+                : StandardErrorCode.NOT_SUPPORTED;
     }
 
     /** The message omits the value, which may be in a row that the user must not see. */
@@ -204,6 +211,13 @@ final class PostgresValues {
             throw new ArithmeticException("The number has too many digits");
         }
         return type.isShort() ? Value.of(scaled.unscaledValue().longValue()) : Value.of(scaled.unscaledValue());
+    }
+
+    private static Value toNumber(String text) {
+        if (CharMatcher.inRange('0', '9').countIn(INSIGNIFICANT_CHARACTERS.trimFrom(text)) > Numbers.MAX_PRECISION) {
+            throw new ArithmeticException("The number has too many digits");
+        }
+        return new Value.BytesValue(Numbers.encode(Numbers.parse(text)));
     }
 
     /** The driver returns infinity as a date that overflows here. */

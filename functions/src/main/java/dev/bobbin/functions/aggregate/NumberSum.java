@@ -17,7 +17,7 @@ final class NumberSum implements ObjectAccumulator.State {
     /** The text of the exact sum, and the count. */
     private static final RowType STATE_TYPE = RowType.of(List.of(VarcharType.VARCHAR, SimpleType.BIGINT));
 
-    private static final int OBJECT_BYTES = 128;
+    private static final long OBJECT_BYTES = 128;
 
     private final boolean isAverage;
     private Number sum = BigDecimal.ZERO;

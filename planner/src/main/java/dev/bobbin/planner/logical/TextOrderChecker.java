@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a plan that orders by a column with an {@linkplain TableDescription#getOrderErrors order error}, and finds the {@linkplain
- * TableDescription#listUnverifiedOrders unverified orders} that it uses. Other uses of such columns are right.
+ * TableDescription#listUnverifiedOrders unverified orders} that it uses. It also refuses one that tests the equality of a column with a
+ * {@linkplain TableDescription#findKeyError key error}. Other uses of such columns are right.
  */
 public final class TextOrderChecker {
     private static final Set<String> COMPARING_FUNCTIONS = Set.of(
@@ -52,6 +53,25 @@ public final class TextOrderChecker {
             "least",
             "min",
             "max");
+
+    /** These test their arguments, or the elements or keys of those, for equality. */
+    private static final Set<String> MATCHING_FUNCTIONS = Set.of(
+            Operators.EQUAL,
+            Operators.NOT_EQUAL,
+            Operators.NOT_DISTINCT,
+            Operators.IN,
+            "approx_distinct",
+            "approx_most_frequent",
+            "approx_set",
+            "array_distinct",
+            "array_except",
+            "array_intersect",
+            "array_position",
+            "array_remove",
+            "array_union",
+            "arrays_overlap",
+            "contains",
+            "contains_sequence");
 
     /** These compare their second argument. */
     private static final Set<String> SELECTING_FUNCTIONS = Set.of("min_by", "max_by");
@@ -134,14 +154,16 @@ public final class TextOrderChecker {
      *
      * @param path the row fields that lead to the part in the value
      * @param error null if the order is unverified
+     * @param affectsEquality whether the part's equality is wrong, as opposed to its order
      */
     private record Hazard(
             List<Integer> path,
             TableHandle table,
             ColumnPart source,
-            @Nullable String error) {
+            @Nullable String error,
+            boolean affectsEquality) {
         Hazard withPath(List<Integer> newPath) {
-            return new Hazard(List.copyOf(newPath), table, source, error);
+            return new Hazard(List.copyOf(newPath), table, source, error, affectsEquality);
         }
     }
 
@@ -182,9 +204,14 @@ public final class TextOrderChecker {
 
     private void addScanHazards(Table table, Column column, ColumnReference output) {
         BiConsumer<List<Integer>, @Nullable String> adder = (path, error) -> hazardsByColumn.put(
-                output, new Hazard(path, table.getHandle(), new ColumnPart(column.name(), path), error));
+                output, new Hazard(path, table.getHandle(), new ColumnPart(column.name(), path), error, false));
         table.getOrderErrors(column).forEach(adder);
         table.listUnverifiedOrders(column).forEach(path -> adder.accept(path, null));
+        table.findKeyError(column)
+                .ifPresent(error -> hazardsByColumn.put(
+                        output,
+                        new Hazard(
+                                List.of(), table.getHandle(), new ColumnPart(column.name(), List.of()), error, true)));
     }
 
     private void checkOperator(LogicalNode node) {
@@ -199,13 +226,18 @@ public final class TextOrderChecker {
             case SortLimitNode sort -> checkOrder(OrderKey.getColumns(sort.keys()));
             case WindowNode window -> {
                 checkOrder(OrderKey.getColumns(window.orderKeys()));
+                requireEquality(
+                        Columns.concat(window.partitionKeys(), OrderKey.getColumns(window.orderKeys())), Map.of());
                 window.functions().forEach(call -> checkCall(call.name(), call.arguments(), call.output()));
             }
-            case AggregateNode aggregate ->
+            case AggregateNode aggregate -> {
+                requireEquality(aggregate.keys(), Map.of());
                 aggregate.aggregations().forEach(call -> {
+                    requireEquality(call.distinct() ? call.arguments() : List.of(), Map.of());
                     checkOrder(OrderKey.getColumns(call.orderBy()));
                     checkCall(call.name(), call.arguments(), call.output());
                 });
+            }
             default -> {}
         }
     }
@@ -250,6 +282,10 @@ public final class TextOrderChecker {
             requireOrder(arguments, scope, ORDER_TEMPLATE);
         } else if (SELECTING_FUNCTIONS.contains(call.name())) {
             requireOrder(arguments.subList(1, 2), scope, ORDER_TEMPLATE);
+        } else if (MATCHING_FUNCTIONS.contains(call.name())) {
+            requireEquality(arguments, scope);
+        } else if (MAP_CONSTRUCTORS.contains(call.name()) && !arguments.isEmpty()) {
+            requireEquality(arguments.subList(0, 1), scope);
         }
         for (int index = 0; index < arguments.size(); index++) {
             if (arguments.get(index) instanceof Expression.Lambda lambda) {
@@ -327,20 +363,35 @@ public final class TextOrderChecker {
     }
 
     private void requireOrder(List<? extends Expression> values, Map<Parameter, List<Hazard>> scope, String template) {
-        values.forEach(value -> findHazards(value, scope).forEach(hazard -> {
-            ColumnPart source = hazard.source();
-            if (hazard.error() != null) {
-                throw new BobbinException(
-                        StandardErrorCode.TYPE_MISMATCH,
-                        template.formatted("%scolumn %s of %s: %s"
-                                .formatted(
-                                        source.path().isEmpty() ? "" : "a field in ",
-                                        source.columnName(),
-                                        hazard.table(),
-                                        hazard.error())));
-            }
-            unverifiedParts.put(hazard.table(), source);
-        }));
+        checkHazards(values, scope, false, template);
+    }
+
+    private void requireEquality(List<? extends Expression> values, Map<Parameter, List<Hazard>> scope) {
+        checkHazards(values, scope, true, "Cannot group, join or compare %s");
+    }
+
+    private void checkHazards(
+            List<? extends Expression> values,
+            Map<Parameter, List<Hazard>> scope,
+            boolean testsEquality,
+            String template) {
+        values.stream()
+                .flatMap(value -> findHazards(value, scope).stream())
+                .filter(hazard -> hazard.affectsEquality() == testsEquality)
+                .forEach(hazard -> {
+                    ColumnPart source = hazard.source();
+                    if (hazard.error() != null) {
+                        throw new BobbinException(
+                                StandardErrorCode.TYPE_MISMATCH,
+                                template.formatted("%scolumn %s of %s: %s"
+                                        .formatted(
+                                                source.path().isEmpty() ? "" : "a field in ",
+                                                source.columnName(),
+                                                hazard.table(),
+                                                hazard.error())));
+                    }
+                    unverifiedParts.put(hazard.table(), source);
+                });
     }
 
     private void passColumns(List<? extends Expression> values, List<ColumnReference> outputs) {

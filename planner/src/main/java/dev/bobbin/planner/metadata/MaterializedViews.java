@@ -53,10 +53,23 @@ public record MaterializedViews(Metadata metadata) {
         Long graceMillis = view.gracePeriodMillis();
         return refresh != null
                 && matchesSession(refresh)
+                && !mayHaveComparedText(refresh)
                 && (graceMillis == null
                         || (graceMillis > 0
                                 && metadata.getSession().startEpochMillis() - refresh.startEpochMillis() <= graceMillis)
                         || getFreshness(refresh, loader) == Freshness.FRESH);
+    }
+
+    /** The rows of such a refresh are not those of the query, whatever their age. */
+    private boolean mayHaveComparedText(Refresh refresh) {
+        return refresh.analysisVersion() == null
+                && refresh.sources().stream()
+                        .filter(source -> source.kind() == SourceKind.TABLE)
+                        .anyMatch(source -> Redaction.callRedacting(
+                                !metadata.canReadDirectly(RefreshSources.getName(source)),
+                                () -> metadata.findCatalog(source.catalog())
+                                        .filter(catalog -> catalog.hadInexactColumns(source.schema(), source.name()))
+                                        .isPresent()));
     }
 
     /** Returns whether the session has the refresh's time zone, locale and catalog properties, as far as the rows depend on them. */
@@ -96,6 +109,7 @@ public record MaterializedViews(Metadata metadata) {
         if (refresh == null
                 || !matchesSession(refresh)
                 || !hasCurrentAnalysis(refresh)
+                || mayHaveComparedText(refresh)
                 || refresh.sources().stream().anyMatch(source -> hasChanged(source, loader))) {
             return Freshness.STALE;
         }

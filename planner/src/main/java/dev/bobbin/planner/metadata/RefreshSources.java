@@ -139,7 +139,8 @@ public final class RefreshSources {
                 usesTimeZone ? session.timeZone() : null,
                 usesLocale ? session.locale() : null,
                 listCatalogProperties(session, sources),
-                usesFunctionPath ? metadata.getFunctions().listPathSchemas() : null);
+                usesFunctionPath ? metadata.getFunctions().listPathSchemas() : null,
+                MaterializedView.Refresh.ANALYSIS_VERSION);
     }
 
     /** Returns the properties of {@code session} that can change the rows of {@code sources}. */

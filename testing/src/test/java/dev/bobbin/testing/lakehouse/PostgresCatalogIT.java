@@ -2,6 +2,7 @@ package dev.bobbin.testing.lakehouse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
@@ -17,13 +18,17 @@ import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.metadata.AccessRules;
 import dev.bobbin.planner.statement.PlannedStatement;
 import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.MaterializedView;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.combined.CombinedTable;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.split.SplitListing;
-import dev.bobbin.testing.ExpectedFailure;
+import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.WritableCatalog;
+import dev.bobbin.spi.write.WritePlan;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
 import dev.bobbin.testing.process.PostgresServer;
@@ -76,9 +81,10 @@ class PostgresCatalogIT {
             CREATE TYPE mood AS ENUM ('sad', 'happy');
             CREATE DOMAIN price AS numeric(10, 2);
             CREATE TABLE t (id int, flag bool, single real, ratio float8, amount price, wide numeric(30, 3), name text COLLATE "und-x-icu",
-                folded varchar(9) COLLATE folded, code char(3), mood mood, day date, local timestamp(3), zoned timestamptz, bytes bytea, key uuid, small int2);
+                folded varchar(9) COLLATE folded, code char(3), mood mood, day date, local timestamp(3), zoned timestamptz, bytes bytea, key uuid, small int2, quantity numeric);
             INSERT INTO t SELECT n, nullif(n % 3, 0) = 1, number, number, nullif(n % 7, 0) / 3.0, n * 1e20, word, word, word::char(3), (enum_range(NULL::mood))[n % 3],
-                time, time, time, convert_to(word, 'UTF8'), md5(word)::uuid, n % 5
+                time, time, time, convert_to(word, 'UTF8'), md5(word)::uuid, n % 5,
+                ('{9.5, 9.50, 1200, -0.001, 0, NaN, Infinity, 1e60}'::numeric[])[n % 9]
             FROM generate_series(1, 5000) n, LATERAL (SELECT
                 ('{NaN, Infinity, -Infinity, -0, 0, 0.1, 2}'::float8[])[n % 8] AS number,
                 (ARRAY['a', 'A', 'B', 'a ', E'a\\t', 'é', '😀', '', E'\\\\''?', '{x}'])[n % 11] AS word,
@@ -87,9 +93,10 @@ class PostgresCatalogIT {
             CREATE SCHEMA "Mixed";
             CREATE VIEW "Mixed"."Other""Types" AS SELECT '{"b": 1, "a": [2]}'::json AS "Document", '{1, NULL}'::int[] AS items, '{"a,{b", NULL}'::text[] AS words,
                 '01:02:03.000004'::time AS time, 1.50::numeric AS number, 1200::numeric(2, -2) AS hundreds, '10.0.0.0/8'::cidr AS network, '2020-01-01 00:00+02'::timestamptz AS zoned;
-            CREATE VIEW invalid AS SELECT 'NaN'::numeric(5) AS a, 'infinity'::date AS b, '-infinity'::timestamptz AS c, '24:00'::time AS d, '{{1}}'::int[] AS e;
+            CREATE VIEW invalid AS SELECT 'NaN'::numeric(5) AS a, 'infinity'::date AS b, '-infinity'::timestamptz AS c, '24:00'::time AS d, '{{1}}'::int[] AS e,
+                1e200 + 1 AS f, 1e20000 AS g;
             CREATE DOMAIN net_price AS price;
-            CREATE VIEW quantities AS SELECT n AS amount, n::numeric(50, 2) AS wide, n::net_price AS net, n::money AS cash, n * interval '1 day' AS delay,
+            CREATE VIEW quantities AS SELECT n AS amount, n::numeric(50, 2) AS wide, n::net_price AS net, ARRAY[n] AS amounts, numrange(0, n) AS span, n::money AS cash, n * interval '1 day' AS delay,
                 '12:00+00'::timetz + n * interval '1 s' AS opening, 't'::regclass AS source, '10.0.0.1'::inet AS address FROM (VALUES (9.5), (1200), (85), (9.50)) v(n);
             CREATE VIEW slow AS SELECT pg_sleep(3600)::text AS value;
             CREATE VIEW snapshot AS SELECT n, pg_backend_pid() || ' ' || now() AS transaction FROM generate_series(1, 3) n;
@@ -199,6 +206,11 @@ class PostgresCatalogIT {
                 "single IN (REAL '0.1', REAL '0')",
                 "amount >= 0.67",
                 "wide = DECIMAL '300000000000000000000'",
+                "quantity = 9.5",
+                "quantity <> 1200",
+                "quantity > 0",
+                "NOT (quantity >= NUMBER '1e60')",
+                "quantity NOT IN (0, 9.50)",
                 "name < 'a'",
                 "name > U&'\\FFFD'",
                 "name = 'a'",
@@ -227,6 +239,8 @@ class PostgresCatalogIT {
             strings = {
                 "ratio = nan()",
                 "ratio < nan()",
+                "quantity = NUMBER 'NaN'",
+                "quantity < NUMBER 'Infinity'",
                 "code < CHAR 'a'",
                 "name = chr(0)",
                 "day > DATE '2020-01-01' + INTERVAL '9000' YEAR",
@@ -246,6 +260,9 @@ class PostgresCatalogIT {
             folded, code, mood, flag, key, count(*) FROM t GROUP BY 1, 2, 3, 4, 5 HAVING count(*) > 1 | true
             DISTINCT folded FROM t | true
             n, count(*) FROM (SELECT count(*) AS n FROM t GROUP BY amount) GROUP BY n | true
+            quantity, count(*), min(quantity), sum(quantity) FROM t GROUP BY 1 | true
+            count(DISTINCT quantity), max(quantity), sum(quantity) FROM t | true
+            avg(quantity) FROM t | false
             avg(amount) FROM t | false
             max(ratio) FROM t | false
             min(code) FROM t | false
@@ -287,7 +304,7 @@ class PostgresCatalogIT {
     @Test
     void convertsValues() {
         assertThat(executeQuery("TABLE mixed.\"other\"\"types\"")).isEqualTo(executeQuery("""
-                SELECT JSON '{"a":[2],"b":1}', ARRAY[1, NULL], ARRAY['a,{b', NULL], TIME '01:02:03.000004', '1.50', DECIMAL '1200', '10.0.0.0/8', TIMESTAMP '2019-12-31 22:00:00 UTC'"""));
+                SELECT JSON '{"a":[2],"b":1}', ARRAY[1, NULL], ARRAY['a,{b', NULL], TIME '01:02:03.000004', NUMBER '1.5', DECIMAL '1200', '10.0.0.0/8', TIMESTAMP '2019-12-31 22:00:00 UTC'"""));
         assertThat(executeQuery("SELECT day, local, code, amount FROM t WHERE id IN (1, 2) ORDER BY id"))
                 .isEqualTo(executeQuery("""
                 VALUES (DATE '0000-01-01', TIMESTAMP '0000-01-01 00:00:00', 'a', 0.33), (DATE '1582-10-10', TIMESTAMP '1582-10-10 00:00:00', 'A', 0.67)"""));
@@ -333,7 +350,7 @@ class PostgresCatalogIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"amount", "wide", "net", "cash", "delay", "opening"})
+    @ValueSource(strings = {"net", "cash", "delay", "opening"})
     void refusesToOrderQuantitiesThatAreReadAsText(String column) {
         for (String sql : List.of(
                 "SELECT max(%s) FROM quantities",
@@ -349,7 +366,7 @@ class PostgresCatalogIT {
         assertThat(executeQuery("TABLE quantities")).hasSize(4);
         assertThat(
                         executeQuery(
-                                "SELECT max(CAST(amount AS decimal(6, 2))), max(amount || ''), max(source), max(address) FROM quantities WHERE amount <> '85'"))
+                                "SELECT max(CAST(net AS decimal(6, 2))), max(net || ''), max(source), max(address) FROM quantities WHERE address <> ''"))
                 .isEqualTo(executeQuery("SELECT 1200.00, '9.50', 't', '10.0.0.1'"));
         try (LocalQueryRunner runner = new LocalQueryRunner(loadCatalogs(Map.of("decimal-default-scale", "2")))) {
             assertThat(executeQuery(runner, "SELECT max(amount) = 1200, count(DISTINCT amount) FROM quantities"))
@@ -361,20 +378,100 @@ class PostgresCatalogIT {
     void refusesToCopyQuantitiesAsText() throws IOException {
         try (LocalQueryRunner runner = new LocalQueryRunner(loadCatalogsWithLake())) {
             executeQuery(runner, "CREATE SCHEMA lake.s");
+            assertThatThrownBy(() -> executeQuery(runner, "CREATE TABLE lake.s.copy AS SELECT cash FROM quantities"))
+                    .hasMessageContaining("Cannot copy column cash of pg.public.quantities");
             assertThatThrownBy(() -> executeQuery(runner, "CREATE TABLE lake.s.copy AS SELECT amount FROM quantities"))
-                    .hasMessageContaining("Cannot copy column amount of pg.public.quantities");
+                    .hasMessageContaining("Type not supported for Iceberg: number");
         }
     }
 
     @Test
-    @ExpectedFailure("postgres-numeric-compares-as-text")
     void groupsEqualNumbersOfDifferentScales() {
         assertThat(executeQuery("SELECT count(DISTINCT amount) FROM quantities"))
                 .isEqualTo(executeQuery("SELECT BIGINT '3'"));
+        assertThat(
+                        executeQuery(
+                                "SELECT count(*), max(a.amount), sum(b.wide), max(a.amounts) FROM quantities a JOIN quantities b ON a.amount = b.wide"))
+                .isEqualTo(executeQuery("SELECT 6, NUMBER '1200', NUMBER '1323', ARRAY[NUMBER '1200']"));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a", "b", "c", "d", "e"})
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT %s FROM quantities",
+                "SELECT count(DISTINCT %s) FROM quantities",
+                "SELECT count(*) FROM quantities a JOIN quantities b USING (%s)",
+                "SELECT 1 FROM quantities WHERE %s = ''",
+                "SELECT 1 WHERE '' IN (SELECT %s FROM quantities)",
+                "SELECT '' INTERSECT SELECT %s FROM quantities",
+                "SELECT count(*) OVER (PARTITION BY %s) FROM quantities",
+                "SELECT histogram(%s) FROM quantities",
+                "SELECT array_distinct(array_agg(%s)) FROM quantities"
+            })
+    void refusesKeysWhoseEqualValuesCanHaveDifferentText(String sql) {
+        for (String column : List.of("delay", "span")) {
+            assertThatThrownBy(() -> executeQuery(sql.formatted(column)))
+                    .hasMessageContaining("Cannot group, join or compare column %s of pg.public.quantities", column);
+        }
+        assertThatNoException().isThrownBy(() -> executeQuery(sql.formatted("address")));
+    }
+
+    @Test
+    void usesTheTextOfAnUnsupportedTypeAsAKeyAfterACast() {
+        assertThat(
+                        executeQuery(
+                                "SELECT count(DISTINCT CAST(span AS varchar(99))), count(DISTINCT span || ''), count(span) FROM quantities"))
+                .isEqualTo(executeQuery("SELECT 4, 4, 4"));
+        assertThat(executeQuery("SELECT delay, (SELECT count(*) FROM t WHERE id < amount) FROM quantities"))
+                .hasSize(4);
+    }
+
+    @Test
+    void viewReturnsNumbersUnlessItWasStoredWithText() throws IOException {
+        executeInPostgres("CREATE TABLE retyped AS SELECT '9.50' AS amount");
+        try (LocalQueryRunner runner = new LocalQueryRunner(loadCatalogsWithLake())) {
+            executeQuery(runner, "CREATE SCHEMA lake.s");
+            executeQuery(runner, "CREATE VIEW lake.s.texts AS TABLE retyped");
+            executeInPostgres("ALTER TABLE retyped ALTER amount TYPE numeric USING amount::numeric");
+            executeQuery(runner, "CREATE VIEW lake.s.numbers AS SELECT amount, ARRAY[amount] AS amounts FROM retyped");
+
+            assertThat(executeQuery(runner, "SELECT amount + amounts[1] FROM lake.s.numbers"))
+                    .isEqualTo(executeQuery("SELECT NUMBER '19'"));
+            assertThatThrownBy(() -> executeQuery(runner, "TABLE lake.s.texts")).hasMessageContaining("is stale");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"count(DISTINCT amount) AS n FROM quantities, 1", "count(*) AS n FROM snapshot, 0"})
+    void rowsOfAnEarlierReleaseAreUsedOnlyIfItsSourcesHaveNoInexactColumns(String query, int expectedRowCount)
+            throws IOException {
+        Catalogs catalogs = loadCatalogsWithLake();
+        try (LocalQueryRunner runner = new LocalQueryRunner(catalogs)) {
+            executeQuery(runner, "CREATE SCHEMA lake.s");
+            executeQuery(runner, "CREATE MATERIALIZED VIEW lake.s.mv AS SELECT " + query);
+            executeQuery(runner, "REFRESH MATERIALIZED VIEW lake.s.mv");
+            assertThat(executeQuery(runner, "EXPLAIN TABLE lake.s.mv").toString())
+                    .doesNotContain("pg.public");
+
+            commitEmptyRefreshOfEarlierRelease(catalogs.getWritableCatalog("lake"));
+
+            assertThat(executeQuery(runner, "TABLE lake.s.mv")).hasSize(expectedRowCount);
+        }
+    }
+
+    private static void commitEmptyRefreshOfEarlierRelease(WritableCatalog lake) {
+        MaterializedView.Stored stored =
+                lake.findMaterializedView(Scans.SESSION, "s", "mv").orElseThrow();
+        MaterializedView view = stored.view()
+                .withRefresh(new MaterializedView.Refresh(
+                        0, false, stored.view().refresh().sources(), null, null, Map.of(), null, null));
+        WritePlan write = lake.beginMaterializeView(
+                "0".repeat(32), "s", "mv", stored.definition(), view, SaveMode.REPLACE, stored.table());
+        assertThat(lake.commit(write.handle(), List.of(), () -> {})).isInstanceOf(CommitResult.Committed.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b", "c", "d", "e", "f", "g"})
     void refusesAValueThatTheTypeCannotHold(String column) {
         assertThatThrownBy(() -> executeQuery("SELECT %s FROM invalid".formatted(column)))
                 .hasMessageContaining("Column %s of pg.public.invalid has a value", column);

@@ -105,7 +105,8 @@ public final class IcebergViews {
 
     /** @param replaced the view's current metadata, whose properties a replacement can overwrite but not remove */
     public static ViewDefinition toDefinition(View view, @Nullable ViewMetadata replaced, String key) {
-        Schema schema = new SchemaConverter(true).toSchema(view.toDefinition().columns());
+        Schema schema =
+                SchemaConverter.createForView().toSchema(view.toDefinition().columns());
         Map<String, String> properties = new TreeMap<>(Map.of(
                 ViewTextProperty.OUTER_NAMES.name(),
                 view.outerNames() == null

@@ -24,10 +24,21 @@ import org.apache.iceberg.types.Types;
 /** Maps SQL columns to an Iceberg schema. A type that Iceberg lacks becomes the nearest one that it has. */
 public final class SchemaConverter {
     private final boolean allowsNanoseconds;
+    private final boolean isView;
     private int lastFieldId;
 
     public SchemaConverter(boolean allowsNanoseconds) {
+        this(allowsNanoseconds, false);
+    }
+
+    private SchemaConverter(boolean allowsNanoseconds, boolean isView) {
         this.allowsNanoseconds = allowsNanoseconds;
+        this.isView = isView;
+    }
+
+    /** A view stores no values, and {@link ViewColumnTypes} has its exact types. */
+    static SchemaConverter createForView() {
+        return new SchemaConverter(true, true);
     }
 
     public Schema toSchema(List<ColumnDefinition> columns) {
@@ -64,6 +75,14 @@ public final class SchemaConverter {
             case SimpleType.VARBINARY -> Types.BinaryType.get();
             case SimpleType.UUID -> Types.UUIDType.get();
             case VarcharType _, CharType _ -> Types.StringType.get();
+            case SimpleType.NUMBER -> {
+                if (!isView) {
+                    throw new BobbinException(
+                            StandardErrorCode.NOT_SUPPORTED,
+                            "Type not supported for Iceberg: number. Cast it to a decimal");
+                }
+                yield Types.StringType.get();
+            }
             case DecimalType decimal -> Types.DecimalType.of(decimal.precision(), decimal.scale());
             case TimeType time when !time.withZone() -> Types.TimeType.get();
             case TimestampType timestamp

@@ -7,10 +7,12 @@ import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimeType;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.TypeNames;
+import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.formats.table.TypeParser;
 import dev.bobbin.spi.View;
 import java.util.List;
@@ -18,7 +20,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.view.ViewMetadata;
 
 /**
- * The view property with the types of the view's query. A view returns their precision and the letter case of their field names, which
+ * The view property with the types of the view's query. A view returns their numbers, their precision and the letter case of their field names, which
  * its Iceberg schema lacks.
  */
 final class ViewColumnTypes {
@@ -58,6 +60,7 @@ final class ViewColumnTypes {
 
     private static Type restoreType(Type stored, Type exact) {
         return switch (stored) {
+            case VarcharType _ when exact == SimpleType.NUMBER -> exact;
             case TimeType time when exact instanceof TimeType other && other.precision() > time.precision() -> other;
             case TimestampType timestamp
             when exact instanceof TimestampType other && other.precision() > timestamp.precision() -> other;

@@ -35,6 +35,7 @@ class MaterializedViewPropertyTest {
                     "UTC",
                     null,
                     null,
+                    null,
                     null),
             null);
 

@@ -49,7 +49,8 @@ final class IncompleteRefreshes {
                         refresh.timeZone(),
                         refresh.locale(),
                         Map.of(),
-                        current.functionPath()))
+                        current.functionPath(),
+                        refresh.analysisVersion()))
                 : view;
     }
 
