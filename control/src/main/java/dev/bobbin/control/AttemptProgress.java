@@ -3,15 +3,40 @@ package dev.bobbin.control;
 import dev.bobbin.core.id.AttemptId;
 
 /**
- * An attempt that has not ended.
+ * An attempt that has not ended. Its morsels start in order.
  *
+ * @param morselCount the morsels that it will save. The count never grows.
  * @param fraction the part of its input that it has consumed, from 0 to 1
  * @param elapsedMillis the time since it started, or 0 if it has not
- * @param blockedMillis the part of that time in which it waited for the spool or a shared input
+ * @param slotMillis the sum of its morsels' times, and the time since the last one ended
+ * @param blockedMillis the part of {@code slotMillis} in which it waited for the spool or a shared input
  */
 public record AttemptProgress(
-        AttemptId attemptId, boolean started, double fraction, long elapsedMillis, long cpuMillis, long blockedMillis) {
+        AttemptId attemptId,
+        int morselCount,
+        int startedMorselCount,
+        int finishedMorselCount,
+        double fraction,
+        long elapsedMillis,
+        long slotMillis,
+        long cpuMillis,
+        long blockedMillis) {
+    public static AttemptProgress createQueued(AttemptId attemptId, int morselCount) {
+        return new AttemptProgress(attemptId, morselCount, 0, 0, 0, 0, 0, 0, 0);
+    }
+
+    public boolean hasStarted() {
+        return startedMorselCount > 0;
+    }
+
+    /** Returns the mean number of its morsels that have run at one time, but at least 1. */
+    public double getMeanWidth() {
+        return Math.max(1, (double) slotMillis / Math.max(1, elapsedMillis));
+    }
+
+    /** The limit on CPU time holds for each thread. */
     public boolean exceedsLimits(AttemptPriority priority) {
-        return cpuMillis >= priority.getMaxCpuMillis() || elapsedMillis >= priority.getMaxElapsedMillis();
+        return cpuMillis / getMeanWidth() >= priority.getMaxCpuMillis()
+                || elapsedMillis >= priority.getMaxElapsedMillis();
     }
 }

@@ -45,6 +45,9 @@ public sealed interface WorkerControlMessage {
     sealed interface AttemptResult extends Report permits AttemptSucceeded, AttemptFailed {
         AttemptId attemptId();
 
+        /** Returns the number of morsels that it has saved, or else started. */
+        int morselCount();
+
         AttemptStatistics statistics();
     }
 
@@ -84,8 +87,11 @@ public sealed interface WorkerControlMessage {
             @Nullable CacheUsage cache)
             implements Report {}
 
-    /** The attempt has left the worker's queue. Only a started attempt counts against the retry budget. */
-    record AttemptStarted(AttemptId attemptId) implements Report {}
+    /**
+     * Precedes the next heartbeat if the attempt has started, was shortened, or has left a thread idle. Only a started attempt counts
+     * against the retry budget.
+     */
+    record AttemptProgressed(AttemptProgress progress) implements Report {}
 
     /**
      * The attempt's spool nodes are full, and it waits for {@link AssignSpoolNodes}. It is repeated with each heartbeat.
@@ -103,6 +109,7 @@ public sealed interface WorkerControlMessage {
      */
     record AttemptSucceeded(
             AttemptId attemptId,
+            int morselCount,
             SavedObject output,
             boolean hedged,
             InlineCopy inlineCopy,
@@ -115,6 +122,7 @@ public sealed interface WorkerControlMessage {
         public AttemptSucceeded withEpochMillis(long newEpochMillis) {
             return new AttemptSucceeded(
                     attemptId,
+                    morselCount,
                     output,
                     hedged,
                     inlineCopy,
@@ -128,7 +136,11 @@ public sealed interface WorkerControlMessage {
 
     /** @param unavailableInput the input object of which no replica could be read, if that is the cause */
     record AttemptFailed(
-            AttemptId attemptId, Failure failure, @Nullable AttemptId unavailableInput, AttemptStatistics statistics)
+            AttemptId attemptId,
+            int morselCount,
+            Failure failure,
+            @Nullable AttemptId unavailableInput,
+            AttemptStatistics statistics)
             implements AttemptResult {}
 
     /**
@@ -151,18 +163,24 @@ public sealed interface WorkerControlMessage {
     /**
      * Queues an attempt.
      *
-     * @param taskInputs an encoded {@code TaskInputs}
+     * @param morselInputs an encoded {@code TaskInputs} for each morsel, from the one whose index the task has
      * @param recovery whether it replaces an attempt that was running on a lost worker, and so may take an idle slot of any class
      * @param spoolNodes the candidates for the output's replicas: the two preferred nodes, then spares
      */
     record StartAttempt(
             long term,
             AttemptId attemptId,
-            byte[] taskInputs,
+            List<byte[]> morselInputs,
             AttemptPriority priority,
             boolean recovery,
             List<SpoolEndpoint> spoolNodes)
             implements Command {}
+
+    /**
+     * Makes the attempt save only its first morsels: those that have started, or those that have finished if {@code abandonsRunning}. It
+     * keeps at least one, and any whose output it has begun to send. The worker answers with {@link AttemptProgressed}.
+     */
+    record ShortenAttempt(long term, AttemptId attemptId, boolean abandonsRunning) implements Command {}
 
     /** Answers {@link WriteRefused} with new candidates, once the spool has free space. */
     record AssignSpoolNodes(long term, AttemptId attemptId, List<SpoolEndpoint> spoolNodes) implements Command {}

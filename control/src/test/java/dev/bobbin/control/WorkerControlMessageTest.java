@@ -19,9 +19,10 @@ class WorkerControlMessageTest {
         QueryId queryId = new QueryId("q_c1");
         AttemptFailed result = new AttemptFailed(
                 new AttemptId(new TaskId(queryId, 1, 2), 0, 3, 4),
+                2,
                 Failure.of(StandardErrorCode.DIVISION_BY_ZERO, "Division by zero"),
                 null,
-                new AttemptStatistics(1, 2, 0, 0, 0, 3, 4, 5, 6, 0, List.of()));
+                new AttemptStatistics(1, 7, 8, 2, 0, 0, 0, 3, 4, 5, 6, 0, List.of()));
         Register register = new Register(
                 3,
                 new WorkerInfo("w1", "r1", "localhost", 0, 4, 100, 200),

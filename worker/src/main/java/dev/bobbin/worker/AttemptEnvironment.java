@@ -2,7 +2,6 @@ package dev.bobbin.worker;
 
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
-import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.BatchSource;
@@ -24,40 +23,38 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Gives one attempt's operators their inputs and their share of the CPU. It holds a CPU permit until it is closed. */
+/** Gives one morsel's operators their inputs and their share of the CPU. It holds a CPU permit until it is closed. */
 final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
     private final WorkerContext context;
     private final Attempt attempt;
+    private final MorselRun morsel;
     private final TaskInputs inputs;
-    private final FaultInjector.Faults faults;
+
     private final Map<Integer, Double> sliceProgress = new HashMap<>();
     private final SpillQuota.Account spillSpace;
     private final Runnable onSlotIdle;
-    /** The scheduler whose permit the attempt holds. A demotion changes it at the next yield. */
+    /** The scheduler whose permit the morsel holds. A demotion changes it at the next yield. */
     private CpuScheduler cpu;
 
     private int sharedWorkDepth;
     private long sliceStartNanos;
 
-    /** {@code onSlotIdle} runs when another attempt may start, because this one waits for data. */
-    AttemptEnvironment(
-            WorkerContext context,
-            Attempt attempt,
-            TaskInputs inputs,
-            FaultInjector.Faults faults,
-            Runnable onSlotIdle) {
+    /** {@code onSlotIdle} runs when another morsel may start, because this one waits for data. */
+    AttemptEnvironment(WorkerContext context, MorselRun morsel, TaskInputs inputs, Runnable onSlotIdle) {
         this.onSlotIdle = onSlotIdle;
+        attempt = morsel.getAttempt();
         spillSpace = context.spillQuota().openAccount(attempt.getId());
         this.context = context;
-        this.attempt = attempt;
+        this.morsel = morsel;
         this.inputs = inputs;
-        this.faults = faults;
+
         acquireCpu();
     }
 
     @Override
     public TaskId getTaskId() {
-        return attempt.getId().taskId();
+        TaskId taskId = attempt.getId().taskId();
+        return new TaskId(taskId.queryId(), taskId.stageId(), taskId.taskIndex() + morsel.getOffset());
     }
 
     @Override
@@ -101,30 +98,28 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
 
     @Override
     public void addFailureAction(Runnable action) {
-        attempt.addFailureAction(action);
+        morsel.addFailureAction(action);
     }
 
     @Override
     public void reportProgress(double fraction) {
-        attempt.setProgress(fraction);
-        if (fraction >= faults.failureProgress()) {
-            throw createInjectedFailure(attempt.getId(), "while reading its input");
-        }
+        morsel.setProgress(fraction);
+        attempt.throwIfFailureIsInjected();
     }
 
     @Override
     public void recordScannedInput(long rowCount, long sizeBytes) {
-        attempt.recordScannedInput(rowCount, sizeBytes);
+        morsel.recordScannedInput(rowCount, sizeBytes);
     }
 
     @Override
     public void recordWrittenFiles(long sizeBytes) {
-        attempt.recordWrittenFiles(sizeBytes);
+        morsel.recordWrittenFiles(sizeBytes);
     }
 
     @Override
     public void recordFile(Split split, Supplier<FileFingerprint> fingerprint) {
-        attempt.getFiles().addFile(inputs, split, fingerprint.get());
+        morsel.getFiles().addFile(inputs, split, fingerprint.get());
     }
 
     @Override
@@ -132,26 +127,19 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
         attempt.getStage().getTextNotations().add(form);
     }
 
-    static BobbinException createInjectedFailure(AttemptId attemptId, String phase) {
-        return new BobbinException(
-                WorkerErrorCode.INJECTED_TASK_FAILURE,
-                "Attempt %s failed %s because of %s"
-                        .formatted(attemptId, phase, WorkerConfig.TASK_FAILURE_RATE.name()));
-    }
-
     @Override
     public void yieldIfNeeded() {
-        attempt.throwIfCancelled();
+        morsel.throwIfCancelled();
         long sliceNanos = System.nanoTime() - sliceStartNanos;
-        boolean straggles = faults.straggles() && sharedWorkDepth == 0;
+        boolean straggles = attempt.straggles() && sharedWorkDepth == 0;
         long timeSliceNanos =
                 straggles ? CpuScheduler.SHORT_TIME_SLICE_NANOS : cpu.getTimeSliceNanos(attempt.getPriority());
-        if (attempt.recordYield()
+        if (morsel.recordYield()
                 || sliceNanos >= timeSliceNanos
                 || !cpu.equals(attempt.getResources().cpu())) {
             long delayNanos = straggles ? sliceNanos * (FaultInjector.STRAGGLER_SLOWDOWN - 1) : 0;
             var _ = runWithoutCpu(() -> delayNanos == 0
-                    || attempt.waitFor(new CompletableFuture<Boolean>()
+                    || morsel.waitFor(new CompletableFuture<Boolean>()
                             .completeOnTimeout(true, delayNanos, TimeUnit.NANOSECONDS)));
         }
     }
@@ -180,18 +168,18 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
 
     @Override
     public <T> T await(CompletableFuture<T> future) {
-        return future.isDone() ? attempt.waitFor(future) : runWithoutCpu(() -> attempt.waitForData(future, onSlotIdle));
+        return future.isDone() ? morsel.waitFor(future) : runWithoutCpu(() -> morsel.waitForData(future, onSlotIdle));
     }
 
     @Override
     public <T> T awaitStorage(CompletableFuture<T> future) {
         return future.isDone()
-                ? attempt.waitFor(future)
-                : runWithoutCpu(() -> attempt.waitForStorage(future, onSlotIdle));
+                ? morsel.waitFor(future)
+                : runWithoutCpu(() -> morsel.waitForStorage(future, onSlotIdle));
     }
 
     private <T> T runWithoutCpu(Supplier<T> wait) {
-        attempt.releaseCpuPermit();
+        morsel.releaseCpuPermit();
         try {
             return wait.get();
         } finally {
@@ -201,13 +189,13 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
 
     private void acquireCpu() {
         cpu = attempt.getResources().cpu();
-        attempt.acquireCpuPermit(cpu);
+        morsel.acquireCpuPermit(cpu);
         sliceStartNanos = System.nanoTime();
     }
 
     @Override
     public void close() throws IOException {
-        attempt.releaseCpuPermit();
+        morsel.releaseCpuPermit();
         spillSpace.close();
     }
 }

@@ -5,11 +5,10 @@ import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.TaskInputs;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The fingerprints of the files that one attempt's output depends on. */
+/** The fingerprints of the files that one morsel's output depends on. */
 final class AttemptFiles {
     private final Set<Split> ownSplits = Sets.newIdentityHashSet();
     private final Set<FileFingerprint> ownFiles = new LinkedHashSet<>();
@@ -27,7 +26,7 @@ final class AttemptFiles {
         (ownSplits.contains(split) ? ownFiles : sharedFiles).add(file);
     }
 
-    List<FileFingerprint> listFiles() {
-        return Stream.concat(ownFiles.stream(), sharedFiles.stream()).toList();
+    Stream<FileFingerprint> streamFiles() {
+        return Stream.concat(ownFiles.stream(), sharedFiles.stream());
     }
 }

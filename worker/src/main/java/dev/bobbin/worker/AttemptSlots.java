@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Decides when queued attempts may start, so that their memory fits. Short, medium and long attempts each have one slot for each
+ * Decides when the morsels of queued attempts may start, so that their memory fits. Short, medium and long morsels each have one slot for each
  * thread, and 50% more slots that are used while attempts wait for the spool. Long attempts may take twice the standard task memory
  * for each thread; the rest is kept for short ones. Medium attempts take what long ones leave, and may overcommit the part of the short
  * ones. The stages of all running attempts share one pool for their shared inputs. One thread uses it.
@@ -39,14 +39,14 @@ final class AttemptSlots {
     /** Medium and long attempts compete for the same memory, so they get freed memory alternately, and neither starves. */
     private boolean prefersMedium = true;
 
-    private record SlotClass(Deque<Attempt> queue, Set<Attempt> running) {
+    private record SlotClass(Deque<Attempt> queue, Set<MorselRun> running) {
         SlotClass() {
             this(new ArrayDeque<>(), new HashSet<>());
         }
 
         long getReservedBytes() {
             return running.stream()
-                    .mapToLong(attempt -> attempt.getStage().getTaskMemoryBytes())
+                    .mapToLong(morsel -> morsel.getStage().getTaskMemoryBytes())
                     .sum();
         }
     }
@@ -71,20 +71,21 @@ final class AttemptSlots {
         slotClasses.forEach(slots -> slots.queue().remove(attempt));
     }
 
-    /** Frees the attempt's slot, and returns whether it had one. */
-    boolean release(Attempt attempt) {
-        return slotClasses.stream().anyMatch(slots -> slots.running().remove(attempt));
+    /** Frees the morsel's slot, and returns whether it had one. */
+    boolean release(MorselRun morsel) {
+        return slotClasses.stream().anyMatch(slots -> slots.running().remove(morsel));
     }
 
-    List<Attempt> listRunning() {
+    List<MorselRun> listRunning() {
         return slotClasses.stream().flatMap(slots -> slots.running().stream()).toList();
     }
 
     /** Returns the attempts that occupy or await a slot of {@code priority}. A demoted attempt can still be among them. */
     List<AttemptId> listAttemptIds(AttemptPriority priority) {
         SlotClass slots = getSlots(priority);
-        return Stream.concat(slots.running().stream(), slots.queue().stream())
+        return Stream.concat(slots.running().stream().map(MorselRun::getAttempt), slots.queue().stream())
                 .map(Attempt::getId)
+                .distinct()
                 .toList();
     }
 
@@ -93,14 +94,15 @@ final class AttemptSlots {
         return Stream.concat(shortSlots.queue().stream(), mediumSlots.queue().stream())
                 .filter(attempt -> !isNegligible(attempt.getStage())
                         && !attempt.getStage().isLoaded()
-                        && attempt.getMemoryWaitTime().toMillis()
+                        && attempt.getMeter().getMemoryWaitTime().toMillis()
                                 >= attempt.getPriority().getMaxCpuMillis())
                 .map(Attempt::getId)
                 .toList();
     }
 
-    /** Gives a slot to the next attempt that can start. The caller must load its stage before the next call. */
-    Optional<Attempt> admitNext() {
+    /** Gives a slot to the next morsel that can start. The caller must load its stage before the next call. */
+    Optional<MorselRun> admitNext() {
+        slotClasses.forEach(slots -> slots.queue().removeIf(attempt -> attempt.countUnstartedMorsels() == 0));
         moveDemotedAttempts(shortSlots);
         moveDemotedAttempts(mediumSlots);
         long freeBytes = maxTotalBytes
@@ -122,7 +124,7 @@ final class AttemptSlots {
                         : admitMediumOrLong(!prefersMedium, List.of(recoverySlots, shortSlots, preferredSlots)));
     }
 
-    private Optional<Attempt> admitMediumOrLong(boolean isMedium, List<SlotClass> precedingClasses) {
+    private Optional<MorselRun> admitMediumOrLong(boolean isMedium, List<SlotClass> precedingClasses) {
         SlotClass slots = isMedium ? mediumSlots : longSlots;
         long usedBytes = longSlots.getReservedBytes() + mediumSlots.getReservedBytes();
         long freeBytes = maxTotalBytes - usedBytes - recoverySlots.getReservedBytes();
@@ -135,7 +137,7 @@ final class AttemptSlots {
             // with one thread.
             freeBytes = usedBytes == 0 ? Long.MAX_VALUE : Math.max(freeBytes, maxLongBytes / 2);
         }
-        Optional<Attempt> admitted = admitFrom(slots, freeBytes, precedingClasses);
+        Optional<MorselRun> admitted = admitFrom(slots, freeBytes, precedingClasses);
         if (admitted.isPresent()) {
             prefersMedium = !isMedium;
         }
@@ -151,12 +153,12 @@ final class AttemptSlots {
                 .removeIf(attempt -> attempt.getPriority() == AttemptPriority.LONG
                         && longSlots.queue().add(attempt));
         slots.running()
-                .removeIf(attempt -> attempt.getPriority() == AttemptPriority.LONG
+                .removeIf(morsel -> morsel.getPriority() == AttemptPriority.LONG
                         && longSlots.running().size() < 2 * threadCount
-                        && longSlots.running().add(attempt));
+                        && longSlots.running().add(morsel));
     }
 
-    private Optional<Attempt> admitFrom(SlotClass slots, long freeBytes, List<SlotClass> precedingClasses) {
+    private Optional<MorselRun> admitFrom(SlotClass slots, long freeBytes, List<SlotClass> precedingClasses) {
         Attempt attempt = slots.queue().peek();
         if (attempt == null || !hasFreeSlot(slots)) {
             return Optional.empty();
@@ -164,7 +166,7 @@ final class AttemptSlots {
         if (attempt.getStage().getTaskMemoryBytes() <= freeBytes
                 && !reservePool(attempt.getStage(), precedingClasses)) {
             // An attempt that needs no pool memory cannot delay the one that waits for it.
-            attempt.setWaitingForMemory(true);
+            attempt.getMeter().setWaitingForMemory(true);
             attempt = slots.queue().stream()
                     .filter(later -> isNegligible(later.getStage()))
                     .findFirst()
@@ -175,13 +177,12 @@ final class AttemptSlots {
         if (attempt == null || attempt.getStage().getTaskMemoryBytes() > freeBytes) {
             slots.queue().stream()
                     .limit(Math.max(0, threadCount - slots.running().size()))
-                    .forEach(waiting -> waiting.setWaitingForMemory(true));
+                    .forEach(waiting -> waiting.getMeter().setWaitingForMemory(true));
             return Optional.empty();
         }
-        attempt.setWaitingForMemory(false);
-        slots.queue().remove(attempt);
-        slots.running().add(attempt);
-        return Optional.of(attempt);
+        MorselRun morsel = attempt.startMorsel();
+        slots.running().add(morsel);
+        return Optional.of(morsel);
     }
 
     private boolean reservePool(WorkerStage stage, List<SlotClass> precedingClasses) {
@@ -207,9 +208,14 @@ final class AttemptSlots {
         return runningCount < threadCount
                 || (runningCount < threadCount + threadCount / 2
                         && listRunning().stream()
-                                        .filter(attempt -> !attempt.isBlocked())
+                                        .filter(morsel -> !morsel.isBlocked())
                                         .count()
                                 < threadCount);
+    }
+
+    /** Returns whether the class of {@code attempt} has a thread for which no morsel waits. */
+    boolean hasIdleThread(Attempt attempt) {
+        return getSlots(attempt).queue().stream().allMatch(queued -> queued.countUnstartedMorsels() == 0);
     }
 
     /** Frees the shared inputs that no attempt uses. */

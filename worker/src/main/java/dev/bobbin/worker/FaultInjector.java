@@ -2,6 +2,7 @@ package dev.bobbin.worker;
 
 import com.google.common.hash.Hashing;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.AttemptId;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -42,11 +43,18 @@ record FaultInjector(double failureRate, double stragglerRate, Optional<Path> ho
                 random.nextDouble() < stragglerRate);
     }
 
-    /** Returns when the hold file does not exist, and throws if the attempt is cancelled first. */
-    void awaitRelease(Attempt attempt) {
+    /** Returns when the hold file does not exist, and throws if the morsel is cancelled first. */
+    void awaitRelease(MorselRun morsel) {
         while (holdFile.filter(Files::exists).isPresent()) {
-            attempt.throwIfCancelled();
+            morsel.throwIfCancelled();
             LockSupport.parkNanos(HOLD_POLL_INTERVAL.toNanos());
         }
+    }
+
+    static BobbinException createFailure(AttemptId attemptId, String phase) {
+        return new BobbinException(
+                WorkerErrorCode.INJECTED_TASK_FAILURE,
+                "Attempt %s failed %s because of %s"
+                        .formatted(attemptId, phase, WorkerConfig.TASK_FAILURE_RATE.name()));
     }
 }

@@ -16,7 +16,7 @@ final class HeapMonitor implements HeapGuard.Subject, AutoCloseable {
     /** In a fuller old generation, pooled slabs would make every collection a full one. */
     private static final double MAX_POOLING_OLD_FRACTION = 0.9;
 
-    /** A worker without attempts frees its pooled slabs after this long. */
+    /** A worker without morsels frees its pooled slabs after this long. */
     private static final Duration SLAB_IDLE_TIMEOUT = Duration.ofSeconds(30);
 
     private static final List<MemoryPoolMXBean> HEAP_POOLS = ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -50,12 +50,12 @@ final class HeapMonitor implements HeapGuard.Subject, AutoCloseable {
             try {
                 guard.check(TimeUnit.NANOSECONDS.toMillis(intervalNanos));
                 worker.startAdmittedAttempts();
-                List<Attempt> attempts = worker.listRunningAttempts();
-                attempts.forEach(Attempt::sampleAllocation);
-                if (attempts.isEmpty() && !heapPreTouched) {
+                List<MorselRun> morsels = worker.listRunningMorsels();
+                morsels.forEach(MorselRun::sampleAllocation);
+                if (morsels.isEmpty() && !heapPreTouched) {
                     guard.collectWhileIdle();
                 }
-                idleNanos = attempts.isEmpty() ? idleNanos + intervalNanos : 0;
+                idleNanos = morsels.isEmpty() ? idleNanos + intervalNanos : 0;
                 if (idleNanos > SLAB_IDLE_TIMEOUT.toNanos()
                         || getLiveBytes(oldGeneration)
                                 > MAX_POOLING_OLD_FRACTION
@@ -124,21 +124,21 @@ final class HeapMonitor implements HeapGuard.Subject, AutoCloseable {
 
     @Override
     public void evictAttempt() {
-        List<Attempt> attempts = worker.listRunningAttempts();
-        attempts.forEach(Attempt::sampleAllocation);
-        attempts.stream()
-                .max(Comparator.comparingLong(Attempt::getRecentAllocationBytes))
-                .ifPresent(Attempt::evict);
+        List<MorselRun> morsels = worker.listRunningMorsels();
+        morsels.forEach(MorselRun::sampleAllocation);
+        morsels.stream()
+                .max(Comparator.comparingLong(MorselRun::getRecentAllocationBytes))
+                .ifPresent(MorselRun::evict);
     }
 
     @Override
     public void evictAllAttempts() {
-        worker.listRunningAttempts().forEach(Attempt::evict);
+        worker.listRunningMorsels().forEach(MorselRun::evict);
     }
 
     @Override
     public boolean hasRunningAttempts() {
-        return !worker.listRunningAttempts().isEmpty();
+        return !worker.listRunningMorsels().isEmpty();
     }
 
     @Override

@@ -46,7 +46,7 @@ final class SpillQuota {
         return new Account(attemptId);
     }
 
-    /** The spill files of one attempt. Closing it deletes them. */
+    /** The spill files of one morsel, or of the output of one attempt. Closing it deletes them. */
     final class Account implements SpillSpace, AutoCloseable {
         private final AttemptId attemptId;
         private @Nullable Path directory;
@@ -60,7 +60,7 @@ final class SpillQuota {
         public Path getDirectory() {
             if (directory == null) {
                 try {
-                    directory = Files.createDirectories(rootDirectory.resolve(attemptId.toString()));
+                    directory = Files.createTempDirectory(Files.createDirectories(rootDirectory), attemptId + "-");
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }

@@ -1,22 +1,22 @@
 package dev.bobbin.worker;
 
-import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.spool.client.ObjectWriter;
 import dev.bobbin.spool.client.Run;
-import dev.bobbin.worker.output.BlockSink;
+import dev.bobbin.worker.output.OutputBlock;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sends an attempt's blocks to the spool as they are encoded, and waits only when too many bytes are unacknowledged. */
-final class SpoolBlockSink implements BlockSink, AutoCloseable {
+/** Sends an attempt's blocks to the spool in large buffers, and waits only when too many bytes are unacknowledged. */
+final class SpoolBlockSink implements AutoCloseable {
     private static final int BUFFER_BYTES = 1 << 20;
     private static final int MAX_BLOCK_COUNT = 1 << 10;
 
     private final ObjectWriter writer;
-    private final TaskEnvironment environment;
+    private final Consumer<CompletableFuture<?>> waiter;
     private final int[] partitions = new int[MAX_BLOCK_COUNT];
     private final int[] sizes = new int[MAX_BLOCK_COUNT];
     private final int[] rowCounts = new int[MAX_BLOCK_COUNT];
@@ -24,33 +24,34 @@ final class SpoolBlockSink implements BlockSink, AutoCloseable {
     private @Nullable ByteBuf buffer;
     private CompletableFuture<Void> capacity = CompletableFuture.allOf();
 
-    SpoolBlockSink(ObjectWriter writer, TaskEnvironment environment) {
+    SpoolBlockSink(ObjectWriter writer, Consumer<CompletableFuture<?>> waiter) {
         this.writer = writer;
-        this.environment = environment;
+        this.waiter = waiter;
     }
 
-    @Override
-    public void accept(int partition, int rowCount, ByteBuffer data) {
+    void writeBlock(int partition, List<OutputBlock> parts) {
+        int sizeBytes = OutputBlock.sumSizeBytes(parts);
         if (buffer != null
-                && (buffer.writableBytes() < data.remaining()
+                && (buffer.writableBytes() < sizeBytes
                         || blockCount == MAX_BLOCK_COUNT
                         || partition <= partitions[blockCount - 1])) {
             flush();
         }
         if (buffer == null) {
-            buffer = RpcTransport.ALLOCATOR.directBuffer(Math.max(BUFFER_BYTES, data.remaining()));
+            buffer = RpcTransport.ALLOCATOR.directBuffer(Math.max(BUFFER_BYTES, sizeBytes));
         }
         partitions[blockCount] = partition;
-        sizes[blockCount] = data.remaining();
-        rowCounts[blockCount++] = rowCount;
-        buffer.writeBytes(data);
+        sizes[blockCount] = sizeBytes;
+        rowCounts[blockCount++] = parts.stream().mapToInt(OutputBlock::rowCount).sum();
+        for (OutputBlock part : parts) {
+            buffer.writeBytes(part.data());
+        }
     }
 
-    @Override
-    public void flush() {
+    void flush() {
         ByteBuf data = buffer;
         if (data != null) {
-            environment.await(capacity);
+            waiter.accept(capacity);
             buffer = null;
             capacity = writer.append(new Run(data, blockCount, partitions, sizes, rowCounts));
             blockCount = 0;

@@ -9,8 +9,8 @@ import dev.bobbin.control.WorkerControlMessage.AcknowledgeResults;
 import dev.bobbin.control.WorkerControlMessage.AnnounceLeader;
 import dev.bobbin.control.WorkerControlMessage.AssignSpoolNodes;
 import dev.bobbin.control.WorkerControlMessage.AttemptFailed;
+import dev.bobbin.control.WorkerControlMessage.AttemptProgressed;
 import dev.bobbin.control.WorkerControlMessage.AttemptResult;
-import dev.bobbin.control.WorkerControlMessage.AttemptStarted;
 import dev.bobbin.control.WorkerControlMessage.AttemptSucceeded;
 import dev.bobbin.control.WorkerControlMessage.CancelAttempts;
 import dev.bobbin.control.WorkerControlMessage.Command;
@@ -23,6 +23,7 @@ import dev.bobbin.control.WorkerControlMessage.RecordLogSequence;
 import dev.bobbin.control.WorkerControlMessage.Register;
 import dev.bobbin.control.WorkerControlMessage.RelocateInputs;
 import dev.bobbin.control.WorkerControlMessage.Report;
+import dev.bobbin.control.WorkerControlMessage.ShortenAttempt;
 import dev.bobbin.control.WorkerControlMessage.StartAttempt;
 import dev.bobbin.control.WorkerControlMessage.WriteRefused;
 import dev.bobbin.core.error.Failure;
@@ -156,6 +157,11 @@ final class Worker {
             case AssignSpoolNodes assign ->
                 Optional.ofNullable(attempts.get(assign.attemptId()))
                         .ifPresent(attempt -> attempt.getSpoolNodeRequest().assignNodes(assign.spoolNodes()));
+            case ShortenAttempt shorten ->
+                Optional.ofNullable(attempts.get(shorten.attemptId())).ifPresent(attempt -> {
+                    attempt.shorten(shorten.abandonsRunning());
+                    reportProgress(attempt);
+                });
             case CancelAttempts cancel -> cancel.attemptIds().forEach(this::cancelAttempt);
             case AcknowledgeResults acknowledge -> acknowledge.attemptIds().forEach(results::remove);
             case EndStage end -> endStages(new StageKey(end.queryId(), end.stageId())::equals);
@@ -170,12 +176,12 @@ final class Worker {
         for (AttemptProgress progress : heartbeat.attempts()) {
             demoteIfOverLimits(progress);
         }
-        for (Attempt attempt : stuckAttempts.selectAttempts(slots.listRunning())) {
+        for (MorselRun morsel : stuckAttempts.selectMorsels(slots.listRunning())) {
             LOG.warn(
-                    "Attempt {} loses its slot, because its thread has not returned since its cancellation",
-                    attempt.getId());
-            attempt.releaseCpuPermit();
-            var _ = slots.release(attempt);
+                    "Attempt {} loses a slot, because its thread has not returned since its cancellation",
+                    morsel.getAttempt().getId());
+            morsel.releaseCpuPermit();
+            var _ = slots.release(morsel);
             startAdmittedAttempts();
         }
         for (Attempt attempt : attempts.values()) {
@@ -204,8 +210,8 @@ final class Worker {
         return drained;
     }
 
-    /** Returns the attempts that hold memory, cancelled ones included. */
-    synchronized List<Attempt> listRunningAttempts() {
+    /** Returns the morsels that hold memory, cancelled ones included. */
+    synchronized List<MorselRun> listRunningMorsels() {
         return slots.listRunning();
     }
 
@@ -232,7 +238,7 @@ final class Worker {
     @GuardedBy("this")
     private Heartbeat createHeartbeat() {
         return new Heartbeat(
-                listProgress().stream().filter(AttemptProgress::started).toList(),
+                listProgress().stream().filter(AttemptProgress::hasStarted).toList(),
                 slots.listBlockedAttemptIds(),
                 context.spillQuota().getFreeDiskBytes(),
                 uptime.elapsed().toMillis(),
@@ -269,11 +275,12 @@ final class Worker {
                     "Worker %s has no stage for attempt %s"
                             .formatted(context.info().nodeId(), attemptId));
             reportResult(new AttemptFailed(
-                    attemptId, failure, null, new AttemptStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of())));
+                    attemptId, command.morselInputs().size(), failure, null, AttemptStatistics.ofTimes(0, 0, 0)));
             return;
         }
         Attempt attempt = new Attempt(context, command, stage);
         attempts.put(attemptId, attempt);
+
         slots.enqueue(attempt);
     }
 
@@ -283,6 +290,7 @@ final class Worker {
         Attempt attempt = attempts.remove(attemptId);
         if (attempt != null) {
             slots.dequeue(attempt);
+
             attempt.cancel();
         }
     }
@@ -302,39 +310,62 @@ final class Worker {
         stages.keySet().removeIf(matches);
     }
 
-    /** Starts the attempts that have a slot unless the heap is full, and completes a drain. */
+    /** Starts the morsels that have a slot unless the heap is full, and completes a drain. */
     synchronized void startAdmittedAttempts() {
-        Optional<Attempt> first = context.isHeapFull().getAsBoolean() ? Optional.empty() : slots.admitNext();
-        for (Optional<Attempt> next = first; next.isPresent(); next = slots.admitNext()) {
-            Attempt attempt = next.get();
-            slots.listRunning().forEach(attempt::recordOverlap);
-            TaskRunner runner = attempt.getStage().acquire();
-            leader.accept(new AttemptStarted(attempt.getId()));
-            attemptExecutor.execute(
-                    () -> finishAttempt(
-                            attempt, attempt.run(runner, () -> releaseSlot(attempt), this::startAdmittedAttempts)),
-                    attempt.isShort());
+        Optional<MorselRun> first = context.isHeapFull().getAsBoolean() ? Optional.empty() : slots.admitNext();
+        for (Optional<MorselRun> next = first; next.isPresent(); next = slots.admitNext()) {
+            startMorsel(next.get());
         }
         if (stopUptime != null && attempts.isEmpty() && results.isEmpty()) {
             drained.complete(null);
         }
     }
 
-    private synchronized void releaseSlot(Attempt attempt) {
-        if (slots.release(attempt)) {
+    @GuardedBy("this")
+    private void startMorsel(MorselRun morsel) {
+        Attempt attempt = morsel.getAttempt();
+        slots.listRunning().forEach(other -> attempt.recordOverlap(other.getAttempt()));
+        TaskRunner runner = attempt.getStage().acquire();
+        if (morsel.getOffset() == 0) {
+            reportProgress(attempt);
+            var _ = attempt.awaitOutput()
+                    .thenRun(() -> attemptExecutor.execute(
+                            () -> finishAttempt(attempt, attempt.saveOutput()), attempt.isShort()));
+        }
+        attemptExecutor.execute(
+                () -> {
+                    morsel.run(context, runner, this::startAdmittedAttempts);
+                    finishMorsel(morsel);
+                },
+                attempt.isShort());
+    }
+
+    private synchronized void finishMorsel(MorselRun morsel) {
+        Attempt attempt = morsel.getAttempt();
+        boolean wasStuck = stuckAttempts.removeMorsel(morsel);
+        if (slots.release(morsel) || wasStuck) {
             attempt.getStage().release();
         }
+        boolean leavesThreadIdle = slots.hasIdleThread(attempt);
         startAdmittedAttempts();
+        if (leavesThreadIdle
+                && attempts.containsKey(attempt.getId())
+                && slots.listRunning().stream()
+                        .anyMatch(other -> other.getAttempt().equals(attempt))) {
+            reportProgress(attempt);
+        }
     }
 
     private synchronized void finishAttempt(Attempt attempt, AttemptResult result) {
         if (attempts.remove(attempt.getId(), attempt)) {
             reportResult(result);
         }
-        if (stuckAttempts.removeAttempt(attempt)) {
-            attempt.getStage().release();
-        }
-        releaseSlot(attempt);
+        startAdmittedAttempts();
+    }
+
+    @GuardedBy("this")
+    private void reportProgress(Attempt attempt) {
+        leader.accept(new AttemptProgressed(attempt.getProgress()));
     }
 
     @GuardedBy("this")

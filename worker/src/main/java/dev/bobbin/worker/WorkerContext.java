@@ -3,6 +3,7 @@ package dev.bobbin.worker;
 import dev.bobbin.control.CacheUsage;
 import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.worker.output.OutputMemory;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -15,5 +16,6 @@ record WorkerContext(
         AttemptResources longResources,
         FaultInjector faultInjector,
         SpillQuota spillQuota,
+        OutputMemory outputMemory,
         Supplier<Optional<CacheUsage>> cacheUsage,
         BooleanSupplier isHeapFull) {}

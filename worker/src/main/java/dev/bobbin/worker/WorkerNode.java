@@ -16,6 +16,7 @@ import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spool.client.SpoolClient;
 import dev.bobbin.worker.cache.CacheSettings;
 import dev.bobbin.worker.cache.DataCacheService;
+import dev.bobbin.worker.output.OutputMemory;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -42,6 +43,9 @@ public final class WorkerNode implements AutoCloseable {
     private static final double TASK_MEMORY_FRACTION = 0.4;
 
     private static final double SHARED_MEMORY_FRACTION = 0.2;
+
+    /** For the output that waits for earlier morsels or for the spool: a tenth of the heap. */
+    private static final double OUTPUT_TO_TASK_MEMORY_RATIO = 0.5;
 
     private static final Supplier<String> NO_STATE = Suppliers.ofInstance("");
     private static final int THREADS_PER_EVENT_LOOP = 4;
@@ -101,6 +105,8 @@ public final class WorkerNode implements AutoCloseable {
                         new AttemptResources(new SpoolClient(spoolTransport), longCpu),
                         FaultInjector.of(configuration),
                         spillQuota,
+                        new OutputMemory(
+                                (long) (OUTPUT_TO_TASK_MEMORY_RATIO * info.taskMemoryBytes() * info.threadCount())),
                         dataCache::findUsage,
                         HeapMonitor::isHeapFull),
                 attemptThreads);

@@ -78,6 +78,10 @@ final class WorkerStage {
         return session;
     }
 
+    Fragment getFragment() {
+        return fragment;
+    }
+
     long getTaskMemoryBytes() {
         return fragment.taskMemoryBytes();
     }

@@ -24,7 +24,7 @@ class AttemptFilesTest {
         loader.addFile(inputs, ownSplit, ownFile);
         loader.addFile(inputs, new Split(1, 1, new byte[0]), sharedFile);
 
-        assertThat(loader.listFiles()).containsExactly(ownFile, sharedFile);
-        assertThat(new AttemptFiles(sharedFiles).listFiles()).containsExactly(sharedFile);
+        assertThat(loader.streamFiles()).containsExactly(ownFile, sharedFile);
+        assertThat(new AttemptFiles(sharedFiles).streamFiles()).containsExactly(sharedFile);
     }
 }

@@ -17,8 +17,11 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.plan.stage.StageOutput;
+import dev.bobbin.worker.output.OutputMemory;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +31,17 @@ class AttemptSlotsTest {
     private static final int THREAD_COUNT = 4;
     private static final long TASK_MEMORY_BYTES = 1 << 24;
     private static final long SHARED_POOL_BYTES = 1 << 24;
+
+    private static final WorkerContext CONTEXT = new WorkerContext(
+            null,
+            null,
+            null,
+            null,
+            new FaultInjector(0, 0, Optional.empty()),
+            new SpillQuota(Path.of("unused"), 0),
+            new OutputMemory(0),
+            null,
+            null);
 
     private final AttemptSlots slots = new AttemptSlots(
             new WorkerInfo("w1", "r1", "127.0.0.1", 0, THREAD_COUNT, TASK_MEMORY_BYTES, SHARED_POOL_BYTES));
@@ -79,12 +93,12 @@ class AttemptSlotsTest {
         }
 
         for (AttemptPriority expected : List.of(MEDIUM, LONG, MEDIUM, LONG)) {
-            Attempt attempt = slots.admitNext().orElseThrow();
-            var _ = attempt.getStage().acquire();
-            assertThat(attempt.getPriority()).isEqualTo(expected);
+            MorselRun morsel = slots.admitNext().orElseThrow();
+            var _ = morsel.getStage().acquire();
+            assertThat(morsel.getPriority()).isEqualTo(expected);
             assertThat(slots.admitNext()).isEmpty();
-            slots.release(attempt);
-            attempt.getStage().release();
+            slots.release(morsel);
+            morsel.getStage().release();
         }
     }
 
@@ -103,32 +117,36 @@ class AttemptSlotsTest {
 
         stage.demote(SHORT);
         assertThat(admitAll()).isEqualTo(THREAD_COUNT);
-        assertThat(slots.listRunning()).filteredOn(Attempt::isShort).hasSize(THREAD_COUNT);
+        assertThat(slots.listRunning())
+                .filteredOn(morsel -> morsel.getAttempt().isShort())
+                .hasSize(THREAD_COUNT);
     }
 
     @Test
     void aRecoveryAttemptThatWaitsForTheSharedPoolBlocksOnlyStagesThatOccupyIt() {
         WorkerStage occupying = enqueueAttempts(LONG, TASK_MEMORY_BYTES, SHARED_POOL_BYTES, false);
-        Attempt running = slots.admitNext().orElseThrow();
+        MorselRun running = slots.admitNext().orElseThrow();
         var _ = occupying.acquire();
         enqueueAttempts(LONG, TASK_MEMORY_BYTES, SHARED_POOL_BYTES, true);
         assertThat(slots.admitNext()).isEmpty();
 
         enqueueAttempts(SHORT, TASK_MEMORY_BYTES);
-        assertThat(slots.admitNext().orElseThrow().isShort()).isTrue();
+        assertThat(slots.admitNext().orElseThrow().getAttempt().isShort()).isTrue();
 
         slots.release(running);
         occupying.release();
-        Attempt recovery = slots.admitNext().orElseThrow();
+        Attempt recovery = slots.admitNext().orElseThrow().getAttempt();
         assertThat(recovery.isRecovery()).isTrue();
-        assertThat(recovery.getMemoryWaitTime()).isPositive().isEqualTo(recovery.getMemoryWaitTime());
-        assertThat(running.getMemoryWaitTime()).isZero();
+        assertThat(recovery.getMeter().getMemoryWaitTime())
+                .isPositive()
+                .isEqualTo(recovery.getMeter().getMemoryWaitTime());
+        assertThat(running.getAttempt().getMeter().getMemoryWaitTime()).isZero();
     }
 
     @Test
     void aShortAttemptThatWaitsForTheSharedPoolBlocksOnlyStagesThatOccupyIt() {
         WorkerStage occupying = enqueueAttempts(LONG, TASK_MEMORY_BYTES, SHARED_POOL_BYTES, false);
-        Attempt running = slots.admitNext().orElseThrow();
+        MorselRun running = slots.admitNext().orElseThrow();
         var _ = occupying.acquire();
         WorkerStage waiting = enqueueAttempts(SHORT, TASK_MEMORY_BYTES, SHARED_POOL_BYTES, false);
         assertThat(slots.admitNext()).isEmpty();
@@ -172,8 +190,9 @@ class AttemptSlotsTest {
         for (int taskIndex = 0; taskIndex < 2 * THREAD_COUNT; taskIndex++) {
             AttemptId attemptId = new AttemptId(new TaskId(new QueryId("q_c1"), 0, taskIndex), 0, 1, 0);
             slots.enqueue(new Attempt(
-                    null,
-                    new WorkerControlMessage.StartAttempt(1, attemptId, new byte[0], priority, recovery, List.of()),
+                    CONTEXT,
+                    new WorkerControlMessage.StartAttempt(
+                            1, attemptId, List.of(new byte[0]), priority, recovery, List.of()),
                     stage));
         }
         return stage;

@@ -22,13 +22,13 @@ import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spool.client.SpoolClient;
+import dev.bobbin.worker.output.OutputMemory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -49,8 +49,8 @@ class StuckAttemptsTest {
     /** The executor runs no attempt, so none returns. */
     @Test
     void canceledAttemptThatNeverReturnsLosesItsSlot(@TempDir Path directory) {
-        AtomicInteger startedCount = new AtomicInteger();
-        Worker worker = new Worker(createContext(directory), (_, _) -> startedCount.incrementAndGet());
+
+        Worker worker = new Worker(createContext(directory), (_, _) -> {});
 
         StartAttempt stuck = createStartCommand(0);
         Stream.of(
@@ -61,32 +61,33 @@ class StuckAttemptsTest {
                         createStartCommand(1))
                 .forEach(command -> worker.handle(command, LOG_ID, _ -> {}));
         for (int count = 0; count < StuckAttempts.TIMEOUT_HEARTBEAT_COUNT; count++) {
-            assertThat(startedCount).hasValue(1);
+            assertThat(worker.listRunningMorsels())
+                    .extracting(morsel -> morsel.getAttempt().getId())
+                    .containsExactly(stuck.attemptId());
             worker.sendHeartbeat();
         }
-        assertThat(startedCount).as("the started attempts").hasValue(2);
+        assertThat(worker.listRunningMorsels())
+                .extracting(morsel -> morsel.getAttempt().getId())
+                .containsExactly(createStartCommand(1).attemptId());
     }
 
     @Test
     void attemptWithoutAYieldPointLosesItsPermitUntilItsNextOne(@TempDir Path directory) throws IOException {
         WorkerContext context = createContext(directory);
         CpuScheduler cpu = context.shortResources().cpu();
-        Attempt attempt = new Attempt(context, createStartCommand(0), new WorkerStage(encodeStage()));
+        MorselRun morsel = new Attempt(context, createStartCommand(0), new WorkerStage(encodeStage())).startMorsel();
         StuckAttempts stuckAttempts = new StuckAttempts(context.info());
-        try (AttemptEnvironment environment = new AttemptEnvironment(
-                context,
-                attempt,
-                new TaskInputs(Map.of(), Map.of(), 0),
-                context.faultInjector().chooseFaults(attempt.getId()),
-                () -> {})) {
+        try (AttemptEnvironment environment =
+                new AttemptEnvironment(context, morsel, new TaskInputs(Map.of(), Map.of(), 0), () -> {})) {
+
             CompletableFuture<Void> otherPermit = cpu.acquire(AttemptPriority.SHORT);
             for (int count = 0; count < 3; count++) {
                 environment.yieldIfNeeded();
-                assertThat(stuckAttempts.selectAttempts(List.of(attempt))).isEmpty();
+                assertThat(stuckAttempts.selectMorsels(List.of(morsel))).isEmpty();
             }
             assertThat(otherPermit).isNotDone();
 
-            assertThat(stuckAttempts.selectAttempts(List.of(attempt))).isEmpty();
+            assertThat(stuckAttempts.selectMorsels(List.of(morsel))).isEmpty();
             assertThat(otherPermit).isDone();
 
             cpu.release();
@@ -104,6 +105,7 @@ class StuckAttemptsTest {
                 resources,
                 new FaultInjector(0, 0, Optional.empty()),
                 new SpillQuota(directory, MEMORY_BYTES),
+                new OutputMemory(MEMORY_BYTES),
                 Optional::empty,
                 () -> false);
     }
@@ -119,7 +121,7 @@ class StuckAttemptsTest {
         return new StartAttempt(
                 1,
                 new AttemptId(new TaskId(QUERY_ID, 0, taskIndex), 0, 1, 0),
-                new byte[0],
+                List.of(new byte[0]),
                 AttemptPriority.SHORT,
                 false,
                 List.of());

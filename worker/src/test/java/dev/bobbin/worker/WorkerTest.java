@@ -58,6 +58,7 @@ import dev.bobbin.spool.client.InlineCopy;
 import dev.bobbin.spool.client.ObjectRange;
 import dev.bobbin.spool.client.SpoolClient;
 import dev.bobbin.spool.node.SpoolNode;
+import dev.bobbin.worker.output.OutputMemory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -200,7 +201,7 @@ class WorkerTest {
         defineStage(0, ONE_ROW, new StageOutput.Single(), Map.of());
         defineStage(otherId, 1, ONE_ROW, new StageOutput.Single(), Map.of());
         startAttempt(0, 0, Map.of());
-        worker.listRunningAttempts().getFirst().evict();
+        worker.listRunningMorsels().getFirst().evict();
         startAttempt(new AttemptId(new TaskId(otherId, 1, 0), 0, 1, 0), Map.of(), true);
 
         runAttempts();
@@ -238,7 +239,7 @@ class WorkerTest {
 
         startAttempt(1, 0, Map.of(), true);
 
-        assertThat(worker.listRunningAttempts()).hasSize(2);
+        assertThat(worker.listRunningMorsels()).hasSize(2);
     }
 
     @Test
@@ -437,6 +438,7 @@ class WorkerTest {
                         resources,
                         new FaultInjector(failureRate, 0, Optional.empty()),
                         new SpillQuota(directory, 1 << 20),
+                        new OutputMemory(1 << 20),
                         Optional::empty,
                         () -> false),
                 (attempt, _) -> startedAttempts.add(attempt));
@@ -462,7 +464,7 @@ class WorkerTest {
                 new Fragment(new SharedRead(0, TYPES), List.of(input), new StageOutput.Single(), 1 << 24, 0, 1 << 24),
                 Map.of());
         startAttempt(stageId, 0, Map.of());
-        WorkerStage stage = worker.listRunningAttempts().getFirst().getStage();
+        WorkerStage stage = worker.listRunningMorsels().getFirst().getStage();
         assertThat(runAttempts()).isInstanceOf(AttemptSucceeded.class);
         return stage;
     }
@@ -491,7 +493,7 @@ class WorkerTest {
         send(new StartAttempt(
                 1,
                 attemptId,
-                RecordCodec.encode(new TaskInputs(Map.of(), slices, 0)),
+                List.of(RecordCodec.encode(new TaskInputs(Map.of(), slices, 0))),
                 priority,
                 recovery,
                 spoolNodes.stream().map(SpoolNode::getEndpoint).toList()));

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record AttemptStatus(
         AttemptId attemptId,
+        int morselCount,
         String workerId,
         AttemptState state,
         boolean speculative,

@@ -7,7 +7,9 @@ import java.util.List;
  * The progress of a stage. Sums cover its saved tasks.
  *
  * @param plan the stage's operators as indented text
- * @param totalTaskMillis the elapsed time of the saved tasks, whose mean compares with {@code maxTaskMillis}
+ * @param taskCount the saved tasks, plus one for each other morsel
+ * @param totalTaskMillis the slot time of the saved tasks
+ * @param maxTaskMillis the time of the slowest morsel
  * @param maxTaskOutputBytes the largest output of one task, which shows skew
  * @param operators empty unless the query is EXPLAIN ANALYZE
  */
@@ -17,6 +19,8 @@ public record StageStatus(
         String plan,
         int taskCount,
         int savedTaskCount,
+        int morselCount,
+        int savedMorselCount,
         int runningAttemptCount,
         int failedAttemptCount,
         long cpuMillis,

@@ -41,7 +41,6 @@ import dev.bobbin.planner.statement.PlannedStatement;
 import dev.bobbin.spi.combined.CombinedTable;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spool.SavedObject;
-import dev.bobbin.spool.client.Run;
 import dev.bobbin.spool.client.SpoolClient;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +51,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -328,6 +328,12 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
                 stage.tasks().stream().map(RecordCodec::encode).toList(),
                 stage.tasks().stream().mapToLong(TaskInputs::estimatedSizeBytes).toArray(),
                 AffinityKeys.computeKeys(stage, catalogs),
+                IntStream.range(1, stage.tasks().size())
+                        .filter(index -> stage.tasks()
+                                .get(index)
+                                .readsSameBlocks(stage.tasks().get(index - 1)))
+                        .toArray(),
+                stage.maxTaskInputBytes(),
                 stage.inputStageIds(),
                 stage.estimatedOutputBytes(),
                 takesSnapshot(stage.fragment().root()));

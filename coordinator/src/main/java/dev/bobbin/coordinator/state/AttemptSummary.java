@@ -7,9 +7,14 @@ import dev.bobbin.core.error.Texts;
 import dev.bobbin.core.id.AttemptId;
 import org.jspecify.annotations.Nullable;
 
-/** An attempt that has ended. */
+/**
+ * An attempt that has ended.
+ *
+ * @param morselCount the morsels that it has saved, or to whose retry budget its failure is charged
+ */
 public record AttemptSummary(
         AttemptId attemptId,
+        int morselCount,
         String workerId,
         AttemptState state,
         boolean speculative,
@@ -32,6 +37,7 @@ public record AttemptSummary(
     private AttemptSummary withOutcome(AttemptState newState, @Nullable Failure newFailure) {
         return new AttemptSummary(
                 attemptId,
+                morselCount,
                 workerId,
                 newState,
                 speculative,

@@ -561,6 +561,6 @@ public final class ClusterState {
     }
 
     private static long countTasks(Query query) {
-        return query.getStages().stream().mapToLong(StageState::getTaskCount).sum();
+        return query.getStages().stream().mapToLong(StageState::getMorselCount).sum();
     }
 }

@@ -124,13 +124,13 @@ public final class HeapSizes {
         return estimateRegistration(query.getRegistration()) - estimateRegistration(query.getTruncatedRegistration());
     }
 
-    /** Returns the size of a stage once each of its tasks has run. */
+    /** Returns the size of a stage once each of its morsels has run as a task of its own. */
     static long estimateStage(StagePlan plan) {
         return STAGE_BYTES
                 + estimateText(plan.description())
                 + plan.fragment().length
-                + estimateArrays(plan.taskInputs())
-                + plan.taskInputs().size() * (TASK_BYTES + ATTEMPT_BYTES);
+                + estimateArrays(plan.morselInputs())
+                + plan.morselInputs().size() * (TASK_BYTES + ATTEMPT_BYTES);
     }
 
     static long estimateFailure(@Nullable Failure failure) {
@@ -140,7 +140,7 @@ public final class HeapSizes {
     private static long estimateTasks(StageState stage) {
         return stage.getTasks().isEmpty()
                 ? 0
-                : stage.getTaskCount() * TASK_BYTES
+                : stage.getMorselCount() * TASK_BYTES
                         + stage.getTotals().attemptCount() * ATTEMPT_BYTES
                         + stage.getFailureBytes();
     }

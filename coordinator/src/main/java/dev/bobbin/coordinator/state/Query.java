@@ -411,14 +411,17 @@ public final class Query {
         return !mayRunTasks() && !needsCleanUp();
     }
 
+    /** Returns the task that contains the first morsel of {@code taskId}. */
     public Optional<Task> findTask(TaskId taskId) {
         if (taskId.stageId() < 0 || taskId.stageId() >= stages.size()) {
             return Optional.empty();
         }
-        List<Task> tasks = stages.get(taskId.stageId()).getTasks();
-        return taskId.taskIndex() < 0 || taskId.taskIndex() >= tasks.size()
+        StageState stage = stages.get(taskId.stageId());
+        return taskId.taskIndex() < 0
+                        || taskId.taskIndex() >= stage.getMorselCount()
+                        || stage.getTasks().isEmpty()
                 ? Optional.empty()
-                : Optional.of(tasks.get(taskId.taskIndex()));
+                : Optional.of(stage.getTask(taskId.taskIndex()));
     }
 
     /** Returns whether the output of {@code stage} is the pages of the query's result. */
@@ -668,11 +671,12 @@ public final class Query {
         for (StagePlan plan : planned.stages()) {
             checkArgument(plan.id() == stageCount, "The stage ID is %s; expected %s", plan.id(), stageCount);
             checkArgument(
-                    plan.taskInputSizesBytes().length == plan.taskInputs().size(),
-                    "Stage %s has %s input sizes for %s tasks",
+                    plan.morselSizesBytes().length == plan.morselInputs().size(),
+                    "Stage %s has %s input sizes for %s morsels",
                     plan.id(),
-                    plan.taskInputSizesBytes().length,
-                    plan.taskInputs().size());
+                    plan.morselSizesBytes().length,
+                    plan.morselInputs().size());
+            checkArgument(!plan.morselInputs().isEmpty(), "Stage %s has no morsels", plan.id());
             plan.inputStageIds().forEach(inputId -> Objects.checkIndex(inputId, plan.id()));
             stageCount++;
         }
@@ -777,7 +781,7 @@ public final class Query {
                 || (step.overflowCount() == 0
                         && stages.stream()
                                         .filter(stage -> stage.getPlan().takesSnapshot()
-                                                && stage.getTotals().completedTaskCount() >= stage.getTaskCount())
+                                                && stage.getTotals().completedMorselCount() >= stage.getMorselCount())
                                         .count()
                                 == snapshotCount);
     }
@@ -810,7 +814,7 @@ public final class Query {
         fileVersions.addAll(failed.fileVersions);
         textNotations.addAll(failed.textNotations);
         stages.addAll(failed.stages);
-        inheritedTaskMillis = sumTotals(StageTotals::savedElapsedMillis);
+        inheritedTaskMillis = sumTotals(StageTotals::savedSlotMillis);
         stages.forEach(StageState::resetLossCounts);
         failed.stages.replaceAll(StageState::copyTotals);
         if (failed.change != null) {

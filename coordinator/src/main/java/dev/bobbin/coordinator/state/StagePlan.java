@@ -7,9 +7,11 @@ import java.util.List;
  *
  * @param description the operators as indented text
  * @param fragment an encoded {@code Fragment}
- * @param taskInputs an encoded {@code TaskInputs} for each task
- * @param taskInputSizesBytes the estimated input size of each task
- * @param taskAffinityKeys equal for tasks that are likely to read the same remote splits; empty if the stage reads none
+ * @param morselInputs an encoded {@code TaskInputs} for each morsel
+ * @param morselSizesBytes the estimated input size of each morsel
+ * @param morselAffinityKeys equal for morsels that are likely to read the same remote splits; empty if the stage reads none
+ * @param sharedReadIndexes the ascending indexes of the morsels that read the same blocks as the one before
+ * @param maxTaskInputBytes the input size above which no further morsel joins a task
  * @param estimatedOutputBytes the expected size of one replica of the output
  * @param takesSnapshot whether the stage reads the volatile tables of a catalog, as they are when it runs
  */
@@ -17,9 +19,11 @@ public record StagePlan(
         int id,
         String description,
         byte[] fragment,
-        List<byte[]> taskInputs,
-        long[] taskInputSizesBytes,
-        int[] taskAffinityKeys,
+        List<byte[]> morselInputs,
+        long[] morselSizesBytes,
+        int[] morselAffinityKeys,
+        int[] sharedReadIndexes,
+        long maxTaskInputBytes,
         List<Integer> inputStageIds,
         long estimatedOutputBytes,
         boolean takesSnapshot) {
@@ -33,6 +37,8 @@ public record StagePlan(
                 List.of(),
                 new long[0],
                 new int[0],
+                new int[0],
+                maxTaskInputBytes,
                 inputStageIds,
                 estimatedOutputBytes,
                 takesSnapshot);

@@ -1,17 +1,26 @@
 package dev.bobbin.coordinator.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
-/** The replicated state of one stage. */
+/**
+ * The replicated state of one stage. Its tasks cover its morsels exactly once. It starts with one task, and the record of an attempt
+ * separates that attempt's range from the others, so a leader logs nothing when it forms a task.
+ */
 public final class StageState {
     public enum Phase {
         /** The output must exist. Lost objects are recomputed, and missing replicas are repaired. */
@@ -21,8 +30,9 @@ public final class StageState {
         RELEASED
     }
 
-    /** @param tasks empty if the query has ended and its attempt history was dropped */
-    public record Snapshot(StagePlan plan, int taskCount, List<Task> tasks, Phase phase, StageTotals totals) {}
+    /** @param tasks by the index of their first morsel; empty if the query has ended and its attempt history was dropped */
+    public record Snapshot(
+            StagePlan plan, int morselCount, Map<Integer, Task> tasks, Phase phase, StageTotals totals) {}
 
     private static final double MIN_REPRESENTATIVE_FRACTION = 0.05;
 
@@ -32,38 +42,37 @@ public final class StageState {
     private static final int SHORT_MESSAGE_LENGTH = 256;
 
     private final long planBytes;
-    private final int taskCount;
+    private final int morselCount;
     private final long inputSizeBytes;
+    private final NavigableMap<Integer, Task> tasks;
     private StagePlan plan;
-    private List<Task> tasks;
+
     private Phase phase;
     private StageTotals totals;
     /** Has a node's ID once for each retained object that it holds. A tree takes no memory for the nodes of a released stage. */
     private final Multiset<String> replicaNodeIds = TreeMultiset.create();
 
-    private int savedTaskCount;
+    private int savedMorselCount;
     private long savedBytes;
     private long failureBytes;
     private long locationVersion;
     private long generationVersion;
 
     StageState(StagePlan plan) {
-        int count = plan.taskInputs().size();
-        this(new Snapshot(plan, count, Collections.nCopies(count, Task.NEW), Phase.NEEDED, StageTotals.ZERO));
+        this(new Snapshot(plan, plan.morselInputs().size(), Map.of(0, Task.NEW), Phase.NEEDED, StageTotals.ZERO));
     }
 
     StageState(Snapshot snapshot) {
         plan = snapshot.plan();
-        taskCount = snapshot.taskCount();
-        inputSizeBytes = Arrays.stream(plan.taskInputSizesBytes()).sum();
-        tasks = new ArrayList<>(snapshot.tasks());
+        morselCount = snapshot.morselCount();
+        inputSizeBytes = Arrays.stream(plan.morselSizesBytes()).sum();
+        tasks = new TreeMap<>(snapshot.tasks());
         phase = snapshot.phase();
         totals = snapshot.totals();
-        tasks.forEach(task -> countWinner(task, 1));
+        tasks.forEach((taskIndex, task) -> countWinner(taskIndex, task, 1));
         planBytes = HeapSizes.estimateStage(plan);
-        failureBytes = tasks.stream()
-                .flatMap(task -> task.attempts().stream())
-                .mapToLong(attempt -> HeapSizes.estimateFailure(attempt.failure()))
+        failureBytes = tasks.values().stream()
+                .mapToLong(StageState::estimateFailureBytes)
                 .sum();
     }
 
@@ -75,21 +84,55 @@ public final class StageState {
         return plan;
     }
 
-    public int getTaskCount() {
-        return taskCount;
+    public int getMorselCount() {
+        return morselCount;
     }
 
-    /** Returns the estimated input size of all tasks. It is undefined once the query has ended. */
+    /** Returns the number of tasks that were saved, plus one for each other morsel. It ends at the number of tasks that have run. */
+    public int estimateTaskCount() {
+        return totals.completedTaskCount() + morselCount - totals.completedMorselCount();
+    }
+
+    /** Returns the estimated input size of all morsels. It is undefined once the query has ended. */
     public long getInputSizeBytes() {
         return inputSizeBytes;
     }
 
-    public Task getTask(int taskIndex) {
-        return tasks.get(taskIndex);
+    /** Returns the estimated input size of the morsels {@code [start, end)}, or 0 once the query has ended. */
+    public long sumInputSizesBytes(int start, int end) {
+        return plan.morselSizesBytes().length == 0
+                ? 0
+                : Arrays.stream(plan.morselSizesBytes(), start, end).sum();
     }
 
-    public List<Task> getTasks() {
-        return Collections.unmodifiableList(tasks);
+    /** Returns the task that contains the morsel. */
+    public Task getTask(int morselIndex) {
+        return Objects.requireNonNull(tasks.floorEntry(Objects.checkIndex(morselIndex, morselCount)))
+                .getValue();
+    }
+
+    /** Returns the index after the last morsel of the task that contains the morsel. */
+    public int getTaskEnd(int morselIndex) {
+        return Objects.requireNonNullElse(tasks.higherKey(morselIndex), morselCount);
+    }
+
+    /** Returns whether the morsels {@code [start, end)} are a task, or may become one. */
+    boolean canFormTask(int start, int end) {
+        return getTask(start).isDivisible()
+                ? start < end && end <= getTaskEnd(start)
+                : tasks.containsKey(start) && end == getTaskEnd(start);
+    }
+
+    /** Returns the tasks by the index of their first morsel. */
+    public SortedMap<Integer, Task> getTasks() {
+        return Collections.unmodifiableSortedMap(tasks);
+    }
+
+    /** Returns each attempt that has ended once, in task order. */
+    public Stream<AttemptSummary> streamAttempts() {
+        return tasks.entrySet().stream()
+                .flatMap(task -> task.getValue().attempts().stream()
+                        .filter(attempt -> attempt.attemptId().taskId().taskIndex() >= task.getKey()));
     }
 
     public boolean isNeeded() {
@@ -101,11 +144,11 @@ public final class StageState {
     }
 
     public boolean isSaved() {
-        return savedTaskCount == taskCount;
+        return savedMorselCount == morselCount;
     }
 
-    public int getSavedTaskCount() {
-        return savedTaskCount;
+    public int getSavedMorselCount() {
+        return savedMorselCount;
     }
 
     /** Returns the size of one replica of the present winners. */
@@ -118,9 +161,9 @@ public final class StageState {
      * representative, it is at least the planner's estimate.
      */
     public long estimateOutputBytes() {
-        // The largest tasks run first, so the fraction of tasks alone would understate the progress.
+        // The largest morsels run first, so the fraction of morsels alone would understate the progress.
         double savedFraction = Math.max(
-                (double) totals.completedTaskCount() / Math.max(1, taskCount),
+                (double) totals.completedMorselCount() / Math.max(1, morselCount),
                 (double) totals.savedInputBytes() / Math.max(1, inputSizeBytes));
         long projectedBytes = savedFraction == 0 ? 0 : (long) (totals.outputBytes() / savedFraction);
         return savedFraction < MIN_REPRESENTATIVE_FRACTION
@@ -130,7 +173,7 @@ public final class StageState {
 
     /** Returns whether {@link #estimateOutputBytes} is based only on saved output. */
     public boolean hasRepresentativeOutput() {
-        return totals.completedTaskCount() >= Math.max(1, MIN_REPRESENTATIVE_FRACTION * taskCount);
+        return totals.completedMorselCount() >= Math.max(1, MIN_REPRESENTATIVE_FRACTION * morselCount);
     }
 
     public StageTotals getTotals() {
@@ -149,12 +192,15 @@ public final class StageState {
 
     /** Returns the present winners in task order. */
     public List<SavedObject> getWinners() {
-        return tasks.stream().map(Task::winner).filter(Objects::nonNull).toList();
+        return tasks.values().stream()
+                .map(Task::winner)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Returns the winners and the absent winners. */
     public List<SavedObject> getRetainedObjects() {
-        return tasks.stream()
+        return tasks.values().stream()
                 .flatMap(task -> task.findRetainedObject().stream())
                 .toList();
     }
@@ -175,9 +221,20 @@ public final class StageState {
     }
 
     void setTask(int taskIndex, Task task) {
-        Task previous = tasks.set(taskIndex, task);
-        countWinner(previous, -1);
-        countWinner(task, 1);
+        Task previous = tasks.replace(taskIndex, task);
+        checkState(previous != null, "No task of stage %s starts at morsel %s", getId(), taskIndex);
+        checkState(
+                previous.isDivisible() || !task.isDivisible(),
+                "Task %s of stage %s loses its first output",
+                taskIndex,
+                getId());
+        checkState(
+                task.generation() >= previous.generation(),
+                "The generation of task %s of stage %s decreases",
+                taskIndex,
+                getId());
+        countWinner(taskIndex, previous, -1);
+        countWinner(taskIndex, task, 1);
         if (!Objects.equals(previous.winner(), task.winner())) {
             locationVersion++;
         }
@@ -186,15 +243,37 @@ public final class StageState {
         }
     }
 
+    /** An attempt whose range another one has saved in a different form is added to the task that contains its first morsel. */
     void addAttempt(AttemptSummary attempt) {
-        int taskIndex = attempt.attemptId().taskId().taskIndex();
-        Task task = tasks.get(taskIndex);
-        long inputBytes = plan.taskInputSizesBytes().length == 0 ? 0 : plan.taskInputSizesBytes()[taskIndex];
-        totals = totals.add(attempt, task.firstOutput() != null, inputBytes);
+        int start = attempt.attemptId().taskId().taskIndex();
+        int end = start + attempt.morselCount();
+        Objects.checkFromToIndex(start, end, morselCount);
+        divideTask(start);
+        if (end < getTaskEnd(start)) {
+            divideTask(end);
+        }
+        Task task = getTask(start);
+        totals = totals.add(attempt, !task.isDivisible(), sumInputSizesBytes(start, end));
         AttemptSummary kept =
                 failureBytes < MAX_COMPLETE_FAILURE_BYTES ? attempt : attempt.truncateMessage(SHORT_MESSAGE_LENGTH);
         failureBytes += HeapSizes.estimateFailure(kept.failure());
-        setTask(taskIndex, task.withAttempt(kept));
+        setTask(Objects.requireNonNull(tasks.floorKey(start)), task.withAttempt(kept));
+    }
+
+    /** Starts a task at the morsel, unless the task that contains it cannot be divided. */
+    private void divideTask(int morselIndex) {
+        Task task = getTask(morselIndex);
+        if (task.isDivisible() && !tasks.containsKey(morselIndex)) {
+            Task part = task.createLaterPart(SHORT_MESSAGE_LENGTH);
+            tasks.put(morselIndex, part);
+            failureBytes += estimateFailureBytes(part);
+        }
+    }
+
+    private static long estimateFailureBytes(Task task) {
+        return task.attempts().stream()
+                .mapToLong(attempt -> HeapSizes.estimateFailure(attempt.failure()))
+                .sum();
     }
 
     /** A stage that ceases to be needed starts a new generation of each unsaved task, so that its attempts cannot win. */
@@ -223,7 +302,7 @@ public final class StageState {
     /** Returns a released stage with the same description and totals, and without tasks. */
     StageState copyTotals() {
         return new StageState(
-                new Snapshot(plan.withoutInputs(plan.description()), taskCount, List.of(), Phase.RELEASED, totals));
+                new Snapshot(plan.withoutInputs(plan.description()), morselCount, Map.of(), Phase.RELEASED, totals));
     }
 
     void dropInputs() {
@@ -234,29 +313,28 @@ public final class StageState {
     void dropHistory() {
         plan = plan.withoutInputs("");
         if (!isNeeded()) {
-            tasks = new ArrayList<>();
+            tasks.clear();
             replicaNodeIds.clear();
         }
     }
 
     Snapshot createSnapshot() {
-        return new Snapshot(plan, taskCount, List.copyOf(tasks), phase, totals);
+        return new Snapshot(plan, morselCount, new TreeMap<>(tasks), phase, totals);
     }
 
-    private void updateTasks(UnaryOperator<Task> update) {
-        for (int taskIndex = 0; taskIndex < tasks.size(); taskIndex++) {
-            setTask(taskIndex, update.apply(tasks.get(taskIndex)));
-        }
+    /** {@code update} must not divide a task. */
+    void updateTasks(UnaryOperator<Task> update) {
+        tasks.forEach((taskIndex, task) -> setTask(taskIndex, update.apply(task)));
     }
 
-    private void countWinner(Task task, int sign) {
+    private void countWinner(int taskIndex, Task task, int sign) {
         for (SpoolEndpoint replica :
                 task.findRetainedObject().map(SavedObject::replicas).orElse(List.of())) {
             replicaNodeIds.setCount(replica.nodeId(), replicaNodeIds.count(replica.nodeId()) + sign);
         }
         SavedObject winner = task.winner();
         if (winner != null) {
-            savedTaskCount += sign;
+            savedMorselCount += sign * (getTaskEnd(taskIndex) - taskIndex);
             savedBytes += sign * winner.sizeBytes();
         }
     }

@@ -7,18 +7,20 @@ import dev.bobbin.coordinator.api.AttemptState;
  * Sums over the ended attempts of a stage. Rows and bytes count each task's first saved output only.
  *
  * @param completedTaskCount tasks that were saved at least once
- * @param savedElapsedMillis the time that the first winners took
+ * @param completedMorselCount their morsels
+ * @param savedSlotMillis the slot time of the first winners
  * @param savedInputBytes the estimated input size of the completed tasks
  */
 public record StageTotals(
         int completedTaskCount,
+        int completedMorselCount,
         int recomputedTaskCount,
         int attemptCount,
         int failedAttemptCount,
         int speculativeAttemptCount,
         long cpuMillis,
-        long savedElapsedMillis,
-        long maxTaskMillis,
+        long savedSlotMillis,
+        long maxMorselMillis,
         long savedInputBytes,
         long scannedRowCount,
         long scannedBytes,
@@ -28,7 +30,7 @@ public record StageTotals(
         long maxTaskOutputBytes,
         long peakMemoryBytes,
         long spilledBytes) {
-    static final StageTotals ZERO = new StageTotals(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    static final StageTotals ZERO = new StageTotals(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
     /** @param savedBefore whether an earlier generation of the attempt's task was saved */
     StageTotals add(AttemptSummary attempt, boolean savedBefore, long inputBytes) {
@@ -37,13 +39,14 @@ public record StageTotals(
         int firstSave = saved && !savedBefore ? 1 : 0;
         return new StageTotals(
                 completedTaskCount + firstSave,
+                completedMorselCount + firstSave * attempt.morselCount(),
                 recomputedTaskCount + (saved && savedBefore ? 1 : 0),
                 attemptCount + 1,
                 failedAttemptCount + (attempt.state() == AttemptState.FAILED ? 1 : 0),
                 speculativeAttemptCount + (attempt.speculative() ? 1 : 0),
                 cpuMillis + used.cpuMillis(),
-                savedElapsedMillis + firstSave * used.elapsedMillis(),
-                Math.max(maxTaskMillis, firstSave * used.elapsedMillis()),
+                savedSlotMillis + firstSave * used.slotMillis(),
+                Math.max(maxMorselMillis, firstSave * used.maxMorselMillis()),
                 savedInputBytes + firstSave * inputBytes,
                 scannedRowCount + firstSave * used.scannedRowCount(),
                 scannedBytes + firstSave * used.scannedBytes(),

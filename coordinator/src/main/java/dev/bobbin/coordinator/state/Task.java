@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state of one task.
+ * The replicated state of a range of morsels. Until it is first saved, it can be divided.
  *
  * @param generation increases whenever the output is released, lost or absent; only an attempt of this generation can win
  * @param winner the saved output
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param placementSequence the {@link ClusterState#getSequence} at which the winner last gained a replica
  * @param lossCount how often all replicas of a needed winner were lost. An absence does not count.
  * @param recomputationFailed whether the winner was absent and could not be recomputed, so that its nodes are awaited longer
- * @param attempts those that have ended, of all generations
+ * @param attempts those that have ended, of all generations, and the failed ones of the tasks that it is a later part of
  */
 public record Task(
         int generation,
@@ -41,6 +41,11 @@ public record Task(
 
     public boolean isSaved() {
         return winner != null;
+    }
+
+    /** A range that has been saved never changes, since its consumers may have read a part of its object. */
+    public boolean isDivisible() {
+        return firstOutput == null;
     }
 
     public boolean hasWinner(AttemptId attemptId) {
@@ -103,6 +108,14 @@ public record Task(
 
     private static boolean hasFailedWith(AttemptSummary attempt, String errorName) {
         return attempt.failure() != null && attempt.failure().name().equals(errorName);
+    }
+
+    /** Returns a later part of this task, which inherits its used retries. */
+    Task createLaterPart(int maxMessageLength) {
+        List<AttemptSummary> inherited = getFailedAttempts().stream()
+                .map(attempt -> attempt.truncateMessage(maxMessageLength))
+                .toList();
+        return new Task(generation, null, null, null, 0, 0, false, inherited);
     }
 
     Task withAttempt(AttemptSummary attempt) {

@@ -36,6 +36,7 @@ record TaskTransitions(
         if (query.hasEnded()
                 || !stage.isNeeded()
                 || !task.canWin(attempt.attemptId())
+                || !stage.canFormTask(taskId.taskIndex(), taskId.taskIndex() + attempt.morselCount())
                 || replicas.size() < ClusterState.REPLICA_COUNT) {
             stage.addAttempt(attempt.withState(AttemptState.DISCARDED));
             return;
@@ -117,22 +118,21 @@ record TaskTransitions(
     private void failUnlessRestorable(Query query, Task failedTask, Failure failure) {
         boolean restored = false;
         for (StageState stage : failedTask.firstOutput() == null ? List.<StageState>of() : query.getStages()) {
-            for (int taskIndex = 0; taskIndex < stage.getTasks().size(); taskIndex++) {
-                Task task = stage.getTask(taskIndex);
-                SavedObject absent = task.absentWinner();
-                if (absent != null && !task.recomputationFailed()) {
-                    stage.setTask(
-                            taskIndex,
-                            task.withWinner(absent, task.placementSequence()).withFailedRecomputation());
-                    restored = true;
-                }
-            }
+            restored |= stage.getTasks().values().stream().anyMatch(TaskTransitions::isRestorable);
+            stage.updateTasks(task -> isRestorable(task)
+                    ? task.withWinner(Objects.requireNonNull(task.absentWinner()), task.placementSequence())
+                            .withFailedRecomputation()
+                    : task);
         }
         if (restored) {
             query.updateStages(epochMillis, effects);
         } else {
             failQuery(query, failure);
         }
+    }
+
+    private static boolean isRestorable(Task task) {
+        return task.absentWinner() != null && !task.recomputationFailed();
     }
 
     private boolean isLargestWorker(String workerId) {

@@ -137,7 +137,8 @@ public final class RuntimeTables implements Catalog {
             .addBigint("output_row_count", row -> row.attempt().outputRowCount())
             .addBigint("output_bytes", row -> row.attempt().outputBytes())
             .addText("error_code", row -> readFailure(row.attempt().failure(), Failure::name))
-            .addLongText("error_message", row -> readFailure(row.attempt().failure(), Failure::message));
+            .addLongText("error_message", row -> readFailure(row.attempt().failure(), Failure::message))
+            .addBigint("morsel_count", row -> row.attempt().morselCount());
 
     private static final SystemTable<NodeStatus> NODES = new SystemTable<NodeStatus>("nodes")
             .addText("node_id", NodeStatus::nodeId)

@@ -1,6 +1,8 @@
 package dev.bobbin.coordinator.simulation;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Range;
+import com.google.common.primitives.Ints;
 import dev.bobbin.control.StageDescriptor;
 import dev.bobbin.control.WorkerControlMessage.StartAttempt;
 import dev.bobbin.coordinator.api.AttemptState;
@@ -48,6 +50,9 @@ final class InvariantChecker {
     final ClusterState state = new ClusterState();
 
     private final Map<Generation, AttemptId> winners = new HashMap<>();
+    /** By the ID that a morsel would have as a task, the range in which it was first saved. */
+    private final Map<TaskId, Range<Integer>> savedRanges = new HashMap<>();
+
     private final Map<TaskId, Long> savedChecksums = new HashMap<>();
     private final Map<QueryId, Outcome> outcomes = new HashMap<>();
     private final Map<QueryId, List<AttemptSummary>> exhaustedAttempts = new HashMap<>();
@@ -88,7 +93,8 @@ final class InvariantChecker {
                             "10: a query ID is new and names its cluster",
                             registered.queryId()::toString);
                 case LogRecord.CheckpointAdopted adopted -> checkAdoption(adopted);
-                case LogRecord.TaskCommitted committed -> checkCommit(committed.output());
+                case LogRecord.TaskCommitted committed ->
+                    checkCommit(committed.output(), committed.attempt().morselCount());
                 case LogRecord.AttemptEnded ended -> checkBudget(ended.attempt().attemptId());
                 case LogRecord.ReplicaAdded added ->
                     state.findWinner(added.objectId())
@@ -114,10 +120,13 @@ final class InvariantChecker {
                 "2: a task is logged before it runs",
                 attemptId::toString);
         descriptor.inputs().forEach((stageId, inputs) -> {
-            query.ifPresent(found -> check(
-                    inputs.taskIndexes().count() == found.getStage(stageId).getTaskCount(),
-                    "6: a consumer gets every producer",
-                    attemptId::toString));
+            query.filter(found -> !found.getStage(stageId).getTasks().isEmpty())
+                    .ifPresent(found -> check(
+                            Ints.asList(inputs.taskIndexes().toIntArray())
+                                    .equals(List.copyOf(
+                                            found.getStage(stageId).getTasks().keySet())),
+                            "6: a consumer gets every producer",
+                            attemptId::toString));
         });
     }
 
@@ -193,13 +202,23 @@ final class InvariantChecker {
         }
     }
 
-    private void checkCommit(SavedObject output) {
+    private void checkCommit(SavedObject output, int morselCount) {
         AttemptId attemptId = output.attemptId();
         boolean accepted = state.findTask(attemptId.taskId()).stream()
                 .flatMap(task -> task.attempts().stream())
                 .anyMatch(attempt -> attempt.attemptId().equals(attemptId) && attempt.state() == AttemptState.SAVED);
         if (!accepted) {
             return;
+        }
+        TaskId taskId = attemptId.taskId();
+        Range<Integer> range = Range.closedOpen(taskId.taskIndex(), taskId.taskIndex() + morselCount);
+        for (int index = range.lowerEndpoint(); index < range.upperEndpoint(); index++) {
+            check(
+                    savedRanges
+                            .computeIfAbsent(new TaskId(taskId.queryId(), taskId.stageId(), index), _ -> range)
+                            .equals(range),
+                    "1: a morsel is saved in one range, which never changes",
+                    attemptId::toString);
         }
         List<AttemptSummary> attempts =
                 state.findTask(attemptId.taskId()).orElseThrow().attempts();

@@ -1,15 +1,19 @@
 package dev.bobbin.coordinator.simulation;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** A simulated query. Each task's content is a hash of all of its inputs, so one wrong input changes the result. */
+/** A simulated query. Each morsel's content is a hash of all of its inputs, so one wrong input changes the result. */
 record QuerySpec(long salt, List<List<StageSpec>> steps) {
     enum Behavior {
         NORMAL,
@@ -111,6 +115,24 @@ record QuerySpec(long salt, List<List<StageSpec>> steps) {
         return new QuerySpec(random.nextLong(), steps);
     }
 
+    /** Returns this query with {@code factor} times the morsels, each with a part of the output. */
+    QuerySpec multiplyMorsels(int factor) {
+        return new QuerySpec(
+                salt,
+                steps.stream()
+                        .map(step -> step.stream()
+                                .map(stage -> new StageSpec(
+                                        stage.id,
+                                        stage.taskCount * factor,
+                                        stage.inputIds,
+                                        stage.taskMillis,
+                                        stage.taskOutputBytes / factor,
+                                        stage.behavior,
+                                        stage.scale))
+                                .toList())
+                        .toList());
+    }
+
     List<StageSpec> getStages() {
         return steps.stream().flatMap(List::stream).toList();
     }
@@ -170,9 +192,7 @@ record QuerySpec(long salt, List<List<StageSpec>> steps) {
         for (StageSpec stage : getStages()) {
             long inputHash = 0;
             for (int inputId : stage.inputIds()) {
-                for (long content : contents.get(inputId)) {
-                    inputHash = mix(inputHash, content);
-                }
+                inputHash = mix(inputHash, Arrays.stream(contents.get(inputId)).sum());
             }
             long stageInputHash = inputHash;
             contents.add(IntStream.range(0, stage.taskCount())
@@ -184,13 +204,15 @@ record QuerySpec(long salt, List<List<StageSpec>> steps) {
 
     /** Returns the pages of a run without faults. */
     List<Long> computeExpectedPages() {
-        List<long[]> contents = computeContents();
+        long[] contents = computeContents().getLast();
+        return listPages(
+                new TreeMap<>(Maps.toMap(IntStream.range(0, contents.length).iterator(), index -> contents[index])));
+    }
+
+    static List<Long> listPages(SortedMap<Integer, Long> morselContents) {
         List<Long> pages = new ArrayList<>();
-        for (int taskIndex = 0; taskIndex < contents.getLast().length; taskIndex++) {
-            for (int page = 0; page < getPageCount(taskIndex); page++) {
-                pages.add(contents.getLast()[taskIndex] + page);
-            }
-        }
+        morselContents.forEach((index, content) ->
+                LongStream.range(0, getPageCount(index)).forEach(page -> pages.add(content + page)));
         return pages;
     }
 }

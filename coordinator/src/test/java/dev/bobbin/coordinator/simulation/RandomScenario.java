@@ -43,6 +43,13 @@ final class RandomScenario {
         return this;
     }
 
+    /** Gives the queries many morsels, which the scheduler groups into tasks. */
+    RandomScenario enableMorsels() {
+        cluster.options.groupsMorsels = true;
+        cluster.options.sharedReadLength = 1 + events.random.nextInt(4);
+        return this;
+    }
+
     /** Runs the scenario, and returns how often each outcome and each notable event occurred. */
     Map<String, Long> run() {
         long faultPhaseMillis = 1000 + events.random.nextLong(MAX_FAULT_PHASE_MILLIS);
@@ -117,6 +124,9 @@ final class RandomScenario {
 
     private void submitQuery() {
         QuerySpec spec = QuerySpec.createRandom(events.random);
+        if (cluster.options.groupsMorsels) {
+            spec = spec.multiplyMorsels(1 + events.random.nextInt(10));
+        }
         Session session = Session.of("user" + events.random.nextInt(2), null, null, 0);
         if (resumesQueries) {
             resumeAfterFailure(cluster.submit(spec, addTimeLimit(session)), session);
@@ -170,7 +180,8 @@ final class RandomScenario {
                             || (name.equals("TASK_RETRIES_EXHAUSTED") && alwaysFailing)
                             || cluster.evidence.explainsFailure(client),
                     "P4: a query fails only for a cause that explains it",
-                    () -> client.failure + " after " + faults.injectedKinds);
+                    () -> client.failure + " at " + (client.endMillis - client.submissionMillis) + " ms, after "
+                            + faults.injectedKinds);
         }
         if (client.status != null && RandomFaults.SPOOL_PRESERVING_KINDS.containsAll(faults.injectedKinds)) {
             check(
@@ -241,6 +252,11 @@ final class RandomScenario {
         Map<String, Long> counts = new TreeMap<>();
         counts.put("terms", cluster.log.getTerm());
         counts.put("attempts", (long) cluster.startedAttempts.size());
+        counts.put(
+                "shortened attempts",
+                cluster.workers.stream()
+                        .mapToLong(worker -> worker.shortenedAttemptCount)
+                        .sum());
         counts.put("events", events.getEventCount());
         cluster.log.entries.stream()
                 .flatMap(entry -> entry.records().stream())

@@ -111,7 +111,8 @@ final class SimulatedCatalog {
         names.forEach(name -> cluster.checker.checkIsWinner(files.get(name).writer()));
         check(
                 names.stream()
-                        .map(name -> files.get(name).content())
+                        .flatMap(name ->
+                                cluster.morselContents.get(files.get(name).content()).values().stream())
                         .toList()
                         .equals(cluster.getSpec(queryId).computeExpectedFiles()),
                 "W3: a commit has each task's rows once",

@@ -110,7 +110,8 @@ final class SimulatedClient {
                 events.schedule(PAGE_RETRY_MILLIS, () -> readPage(pageIndex));
                 return;
             }
-            long page = content.getAsLong() + spooled.partition();
+            long page = QuerySpec.listPages(cluster.morselContents.get(content.getAsLong()))
+                    .get(spooled.partition());
             if (pageIndex == pages.size()) {
                 pages.add(page);
             }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -53,6 +54,9 @@ final class SimulatedCluster {
     final List<StartedAttempt> assignments = new ArrayList<>();
 
     Consumer<WorkerControlMessage> commandListener = _ -> {};
+    /** By the content of an object, which is their sum, the contents of its morsels by their index. */
+    final Map<Long, SortedMap<Integer, Long>> morselContents = new HashMap<>();
+
     int injectedExceptionCount;
     InvariantChecker checker = new InvariantChecker();
     /** Whether a client's first request goes to the leader. The search among random coordinators takes an unbounded time. */
@@ -206,8 +210,9 @@ final class SimulatedCluster {
         return inputHashes.computeIfAbsent(
                 descriptor,
                 _ -> inputIds.stream()
-                        .flatMap(inputId -> descriptor.inputs().get(inputId).toList().stream())
-                        .mapToLong(SavedObject::checksum)
+                        .mapToLong(inputId -> descriptor.inputs().get(inputId).toList().stream()
+                                .mapToLong(SavedObject::checksum)
+                                .sum())
                         .reduce(0, QuerySpec::mix));
     }
 

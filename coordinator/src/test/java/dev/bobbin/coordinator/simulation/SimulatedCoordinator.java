@@ -134,7 +134,7 @@ final class SimulatedCoordinator extends SimulatedProcess {
         link.server.sendCheck = message -> {
             cluster.commandListener.accept(message);
             if (message instanceof WorkerControlMessage.StartAttempt start
-                    && start.taskInputs().length > cluster.options.taskInputsBytes) {
+                    && start.morselInputs().getFirst().length > cluster.options.taskInputsBytes) {
                 throw new BobbinException(RpcErrorCode.RPC_MESSAGE_TOO_LARGE, "Simulated size limit");
             }
         };

@@ -16,7 +16,6 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.spool.SavedObject;
-import dev.bobbin.spool.client.Run;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -137,6 +136,11 @@ record SimulatedPlanning(SimulatedCoordinator process) implements QueryPlanning 
                         : IntStream.range(0, stage.taskCount())
                                 .map(process.cluster.options.affinityKeys)
                                 .toArray(),
+                IntStream.range(0, stage.taskCount())
+                        .filter(index ->
+                                !stage.inputIds().isEmpty() && index % process.cluster.options.sharedReadLength != 0)
+                        .toArray(),
+                process.cluster.options.groupsMorsels ? Long.MAX_VALUE : 0,
                 stage.behavior() == Behavior.MALFORMED_PLAN ? List.of(stage.id() + 1) : stage.inputIds(),
                 stage.taskCount() * stage.taskOutputBytes(),
                 Integer.valueOf(stage.id()).equals(process.cluster.options.snapshotStageId));

@@ -12,8 +12,8 @@ import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.control.WorkerControlMessage.AcknowledgeResults;
 import dev.bobbin.control.WorkerControlMessage.AnnounceLeader;
 import dev.bobbin.control.WorkerControlMessage.AttemptFailed;
+import dev.bobbin.control.WorkerControlMessage.AttemptProgressed;
 import dev.bobbin.control.WorkerControlMessage.AttemptResult;
-import dev.bobbin.control.WorkerControlMessage.AttemptStarted;
 import dev.bobbin.control.WorkerControlMessage.AttemptSucceeded;
 import dev.bobbin.control.WorkerControlMessage.CancelAttempts;
 import dev.bobbin.control.WorkerControlMessage.Command;
@@ -47,16 +47,22 @@ import dev.bobbin.spool.SpoolErrorCode;
 import dev.bobbin.spool.client.InlineCopy;
 import dev.bobbin.worker.WorkerErrorCode;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A model of the worker's side of {@link WorkerControlMessage}, whose attempts take simulated time. */
@@ -81,6 +87,19 @@ final class SimulatedWorker extends SimulatedProcess {
         }
     }
 
+    private static final class Morsel {
+        long startMillis;
+
+        /** Its time without contention. */
+        long durationMillis;
+
+        /** Null unless morsels contend for their machines. */
+        SimulatedMachines.Job job;
+
+        /** Null while it runs. */
+        Long endMillis;
+    }
+
     private static final class Attempt {
         final StartAttempt command;
         final StageDescriptor descriptor;
@@ -88,17 +107,14 @@ final class SimulatedWorker extends SimulatedProcess {
         AttemptPriority priority;
         List<SpoolEndpoint> spoolNodes;
         boolean writeRefused;
+        boolean resumesWrite;
 
-        /** Whether it has released its slot, and only waits for the spool nodes' disks. */
-        boolean syncing;
+        int morselCount;
 
-        boolean started;
-        long startMillis;
-        /** Its time without contention. */
-        long durationMillis;
+        /** Those that have started and are not abandoned. */
+        final List<Morsel> morsels = new ArrayList<>();
 
-        /** Null unless attempts contend for their machines. */
-        SimulatedMachines.Job job;
+        boolean straggles;
 
         /** Whether it gets a tenth of the CPU time, as an injected straggler does. */
         boolean starved;
@@ -106,9 +122,23 @@ final class SimulatedWorker extends SimulatedProcess {
         Attempt(StartAttempt command, StageDescriptor descriptor, long queueMillis) {
             this.queueMillis = queueMillis;
             this.command = command;
+            this.morselCount = command.morselInputs().size();
             this.spoolNodes = command.spoolNodes();
             this.priority = command.priority();
             this.descriptor = descriptor;
+        }
+
+        boolean hasStarted() {
+            return !morsels.isEmpty();
+        }
+
+        int countRunningMorsels() {
+            return (int)
+                    morsels.stream().filter(morsel -> morsel.endMillis == null).count();
+        }
+
+        long getDurationMillis() {
+            return morsels.stream().mapToLong(morsel -> morsel.durationMillis).sum();
         }
 
         SlotClass getSlotClass() {
@@ -152,6 +182,8 @@ final class SimulatedWorker extends SimulatedProcess {
     /** The fraction of its time that an attempt reports as spent waiting for the spool. */
     double blockedFraction;
 
+    int shortenedAttemptCount;
+
     private final Map<StageKey, StageDescriptor> stages = new LinkedHashMap<>();
     private final SequencedMap<AttemptId, Attempt> attempts = new LinkedHashMap<>();
     private final Map<AttemptId, AttemptResult> results = new LinkedHashMap<>();
@@ -171,9 +203,9 @@ final class SimulatedWorker extends SimulatedProcess {
 
     /** Fails the attempt as the heap guard does beside an attempt of another query. */
     void evictAttempt(AttemptId attemptId) {
-        attempts.remove(attemptId);
         report(new AttemptFailed(
                 attemptId,
+                attempts.remove(attemptId).morsels.size(),
                 Failure.of(WorkerErrorCode.WORKER_MEMORY_CONTENTION, "Simulated failure"),
                 null,
                 createStatistics(0)));
@@ -181,7 +213,7 @@ final class SimulatedWorker extends SimulatedProcess {
 
     List<AttemptId> getStartedAttemptIds() {
         return listProgress().stream()
-                .filter(AttemptProgress::started)
+                .filter(AttemptProgress::hasStarted)
                 .map(AttemptProgress::attemptId)
                 .toList();
     }
@@ -218,7 +250,7 @@ final class SimulatedWorker extends SimulatedProcess {
 
     private void sendHeartbeat() {
         leader.accept(new Heartbeat(
-                listProgress().stream().filter(AttemptProgress::started).toList(),
+                listProgress().stream().filter(AttemptProgress::hasStarted).toList(),
                 attempts.values().stream()
                         .filter(attempt -> awaitsSharedMemory(attempt)
                                 && events.getMillis() - attempt.queueMillis >= attempt.priority.getMaxCpuMillis())
@@ -239,7 +271,7 @@ final class SimulatedWorker extends SimulatedProcess {
     }
 
     private boolean awaitsSharedMemory(Attempt attempt) {
-        return !attempt.started
+        return !attempt.hasStarted()
                 && queryIdsWithoutSharedMemory.contains(
                         attempt.command.attemptId().taskId().queryId());
     }
@@ -309,6 +341,9 @@ final class SimulatedWorker extends SimulatedProcess {
                     resumeWrite(attempt);
                 }
             }
+            case WorkerControlMessage.ShortenAttempt shorten ->
+                Optional.ofNullable(attempts.get(shorten.attemptId()))
+                        .ifPresent(attempt -> shortenAttempt(attempt, shorten.abandonsRunning()));
             case CancelAttempts cancel -> dropAttempts(cancel.attemptIds()::contains);
             case AcknowledgeResults acknowledge -> acknowledge.attemptIds().forEach(results::remove);
             case EndStage end -> endStages(new StageKey(end.queryId(), end.stageId())::equals);
@@ -326,7 +361,12 @@ final class SimulatedWorker extends SimulatedProcess {
         StageDescriptor descriptor = stages.get(StageKey.of(attemptId));
         if (descriptor == null) {
 
-            report(createFailure(attemptId, StandardErrorCode.GENERIC_INTERNAL_ERROR, null, 0));
+            report(new AttemptFailed(
+                    attemptId,
+                    start.morselInputs().size(),
+                    Failure.of(StandardErrorCode.GENERIC_INTERNAL_ERROR, "Simulated failure"),
+                    null,
+                    createStatistics(0)));
         } else {
             cluster.checker.onAttemptAssigned(start, descriptor);
             cluster.assignments.add(new SimulatedCluster.StartedAttempt(attemptId, this, events.getMillis()));
@@ -355,39 +395,79 @@ final class SimulatedWorker extends SimulatedProcess {
     }
 
     private List<AttemptProgress> listProgress() {
-        List<AttemptProgress> progress = new ArrayList<>(attempts.size());
-        attempts.forEach((attemptId, attempt) -> {
-            long elapsedMillis = attempt.started ? events.getMillis() - attempt.startMillis : 0;
-            long uncontendedMillis =
-                    attempt.job == null ? elapsedMillis : (long) (attempt.job.getFraction() * attempt.durationMillis);
-            long activeMillis = stalled ? 0 : Math.min(uncontendedMillis, attempt.durationMillis);
-            double fraction =
-                    Math.min(1, activeMillis / Math.max(1, cluster.options.inputTimeFraction * attempt.durationMillis));
-            long cpuMillis = attempt.starved ? activeMillis / STRAGGLER_SLOWDOWN : activeMillis;
-            progress.add(new AttemptProgress(
-                    attemptId,
-                    attempt.started,
-                    fraction,
-                    elapsedMillis,
-                    cpuMillis,
-                    (long) (blockedFraction * activeMillis)
-                            + Math.max(0, uncontendedMillis - attempt.durationMillis)
-                            + getStalledMillis(attempt)));
-        });
-        return progress;
+        return attempts.values().stream().map(this::describeProgress).toList();
     }
 
-    private long getStalledMillis(Attempt attempt) {
-        return attempt.job == null ? 0 : attempt.job.getStalledMillis(events.getMillis());
+    private AttemptProgress describeProgress(Attempt attempt) {
+        if (!attempt.hasStarted()) {
+            return AttemptProgress.createQueued(attempt.command.attemptId(), attempt.morselCount);
+        }
+        double fractionSum = 0;
+        long slotMillis = 0;
+        long cpuMillis = 0;
+        long blockedMillis = 0;
+        for (Morsel morsel : attempt.morsels) {
+            // The last morsel to end also counts the time in which the attempt saves its output.
+            boolean isLast = attempt.countRunningMorsels() == 0
+                    && morsel.equals(Collections.max(attempt.morsels, Comparator.comparing(each -> each.endMillis)));
+            long elapsedMillis =
+                    (morsel.endMillis == null || isLast ? events.getMillis() : morsel.endMillis) - morsel.startMillis;
+            long uncontendedMillis =
+                    morsel.job == null ? elapsedMillis : (long) (morsel.job.getFraction() * morsel.durationMillis);
+            long activeMillis = stalled ? 0 : Math.min(uncontendedMillis, morsel.durationMillis);
+            fractionSum +=
+                    Math.min(1, activeMillis / Math.max(1, cluster.options.inputTimeFraction * morsel.durationMillis));
+            slotMillis += elapsedMillis;
+            cpuMillis += attempt.starved ? activeMillis / STRAGGLER_SLOWDOWN : activeMillis;
+            blockedMillis += (long) (blockedFraction * activeMillis)
+                    + Math.max(0, uncontendedMillis - morsel.durationMillis)
+                    + getStalledMillis(morsel);
+        }
+        return new AttemptProgress(
+                attempt.command.attemptId(),
+                attempt.morselCount,
+                attempt.morsels.size(),
+                attempt.morsels.size() - attempt.countRunningMorsels(),
+                fractionSum / attempt.morselCount,
+                events.getMillis() - attempt.morsels.getFirst().startMillis,
+                slotMillis,
+                cpuMillis,
+                blockedMillis);
+    }
+
+    /** A real worker also keeps a morsel whose output it has begun to send, which is drawn at random. */
+    private void shortenAttempt(Attempt attempt, boolean abandonsRunning) {
+        int finishedCount = (int) attempt.morsels.stream()
+                .takeWhile(morsel -> morsel.endMillis != null)
+                .count();
+        int keptCount = abandonsRunning
+                ? Math.min(attempt.morsels.size(), finishedCount + (events.drawChance(0.1) ? 1 : 0))
+                : attempt.morsels.size();
+        boolean wasComputing = finishedCount < attempt.morselCount;
+        shortenedAttemptCount += Math.max(1, keptCount) < attempt.morselCount ? 1 : 0;
+        attempt.morselCount = Math.max(1, keptCount);
+        attempt.morsels
+                .subList(Math.min(attempt.morselCount, attempt.morsels.size()), attempt.morsels.size())
+                .clear();
+        leader.accept(new AttemptProgressed(describeProgress(attempt)));
+        if (wasComputing && finishedCount == attempt.morselCount) {
+            finishAttempt(attempt);
+        }
+    }
+
+    private long getStalledMillis(Morsel morsel) {
+        return morsel.job == null ? 0 : morsel.job.getStalledMillis(events.getMillis());
     }
 
     void startAttempts() {
         int threadCount = cluster.options.threadCount;
         Multiset<SlotClass> running = EnumMultiset.create(SlotClass.class);
         attempts.values()
-                .forEach(attempt -> running.add(attempt.getSlotClass(), attempt.started && !attempt.syncing ? 1 : 0));
+                .forEach(attempt -> running.add(
+                        attempt.getSlotClass(),
+                        attempt.countRunningMorsels() + (attempt.writeRefused || attempt.resumesWrite ? 1 : 0)));
         for (Attempt attempt : attempts.values()) {
-            if (!attempt.started
+            while (attempt.morsels.size() < attempt.morselCount
                     && !threadsStuck
                     && !awaitsSharedMemory(attempt)
                     && running.count(attempt.getSlotClass()) < threadCount
@@ -396,51 +476,72 @@ final class SimulatedWorker extends SimulatedProcess {
                                     + running.count(SlotClass.RECOVERY)
                             < 2 * threadCount) {
                 running.add(attempt.getSlotClass());
-                startAttempt(attempt);
+                startMorsel(attempt);
             }
         }
     }
 
-    private void startAttempt(Attempt attempt) {
+    private void startMorsel(Attempt attempt) {
         AttemptId attemptId = attempt.command.attemptId();
-        StageSpec stage = getStage(attemptId.taskId());
-        SimulatedMachines.Demand demand =
-                cluster.options.taskDemands == null ? null : cluster.options.taskDemands.apply(attemptId.taskId());
-        double taskMillis = demand == null
-                ? (double) stage.taskMillis()
-                        * stage.scale().applyAsLong(attemptId.taskId().taskIndex())
+        TaskId taskId = attemptId.taskId();
+        StageSpec stage = getStage(taskId);
+        int morselIndex = taskId.taskIndex() + attempt.morsels.size();
+        SimulatedMachines.Demand demand = cluster.options.taskDemands == null
+                ? null
+                : cluster.options.taskDemands.apply(new TaskId(taskId.queryId(), taskId.stageId(), morselIndex));
+        double morselMillis = demand == null
+                ? (double) stage.taskMillis() * stage.scale().applyAsLong(morselIndex)
                 : demand.cpuMillis();
-        long plannedMillis = Math.round(timeFactor * taskMillis * slowdown);
-        attempt.started = true;
-        attempt.startMillis = events.getMillis();
-        attempt.durationMillis =
+        long plannedMillis = Math.round(timeFactor * morselMillis * slowdown);
+        Morsel morsel = new Morsel();
+        attempt.morsels.add(morsel);
+        morsel.startMillis = events.getMillis();
+        morsel.durationMillis =
                 broken || immediateError != null ? 1 : plannedMillis + events.random.nextLong(1 + plannedMillis / 4);
-        boolean straggles = events.drawChance(cluster.options.stragglerRate);
-        attempt.starved = straggles && !cluster.options.stragglersUseCpu;
-        attempt.durationMillis *= straggles ? STRAGGLER_SLOWDOWN : 1;
-        cluster.startedAttempts.add(new SimulatedCluster.StartedAttempt(attemptId, this, events.getMillis()));
-        leader.accept(new AttemptStarted(attemptId));
-        AttemptPriority priority = attempt.priority;
-        long demotionMillis = attempt.starved ? priority.getMaxElapsedMillis() : priority.getMaxCpuMillis();
-        if (attempt.durationMillis > demotionMillis) {
-            schedule(demotionMillis, () -> demoteStage(attemptId, priority));
+        if (attempt.morsels.size() == 1) {
+            attempt.straggles = events.drawChance(cluster.options.stragglerRate);
+            attempt.starved = attempt.straggles && !cluster.options.stragglersUseCpu;
+            cluster.startedAttempts.add(new SimulatedCluster.StartedAttempt(attemptId, this, events.getMillis()));
+            leader.accept(new AttemptProgressed(describeProgress(attempt)));
         }
+        morsel.durationMillis *= attempt.straggles ? STRAGGLER_SLOWDOWN : 1;
+        AttemptPriority priority = attempt.priority;
+        long demotionMillis = (attempt.starved ? priority.getMaxElapsedMillis() : priority.getMaxCpuMillis())
+                - (morsel.startMillis - attempt.morsels.getFirst().startMillis);
+        if (morsel.durationMillis > demotionMillis) {
+            schedule(Math.max(0, demotionMillis), () -> demoteStage(attemptId, priority));
+        }
+        BooleanSupplier isLive = () -> attempt.equals(attempts.get(attemptId)) && attempt.morsels.contains(morsel);
         Runnable finish = () -> {
-            if (attempt.equals(attempts.get(attemptId))) {
-                finishAttempt(attempt);
-                startAttempts();
-            } else if (events.drawChance(0.2)) {
+            morsel.endMillis = events.getMillis();
+            boolean isLast = attempt.morsels.contains(morsel)
+                    && attempt.morsels.size() == attempt.morselCount
+                    && attempt.countRunningMorsels() == 0;
+            if (isLive.getAsBoolean()) {
+                finishMorsel(attempt, isLast);
+            } else if (isLast && events.drawChance(0.2)) {
                 // A canceled attempt sometimes seals its object before it notices.
                 var _ = runAttempt(attempt, stage);
             }
         };
         if (demand == null) {
-            schedule(attempt.durationMillis, finish);
+            schedule(morsel.durationMillis, finish);
         } else {
-            attempt.job = new SimulatedMachines.Job(
-                    demand, attempt.durationMillis, () -> attempt.equals(attempts.get(attemptId)), finish);
-            cluster.machines.startJob(this, attempt.job);
+            morsel.job = new SimulatedMachines.Job(demand, morsel.durationMillis, isLive, finish);
+            cluster.machines.startJob(this, morsel.job);
         }
+    }
+
+    private void finishMorsel(Attempt attempt, boolean isLast) {
+        if (isLast) {
+            finishAttempt(attempt);
+        } else if (broken || immediateError != null) {
+            attempts.remove(attempt.command.attemptId());
+            report(runAttempt(attempt, getStage(attempt.command.attemptId().taskId())));
+        } else if (attempts.values().stream().allMatch(other -> other.morsels.size() == other.morselCount)) {
+            leader.accept(new AttemptProgressed(describeProgress(attempt)));
+        }
+        startAttempts();
     }
 
     /** A refused write waits for other nodes, except when both replicas lose their prefix, which is drawn at random. */
@@ -449,6 +550,7 @@ final class SimulatedWorker extends SimulatedProcess {
             finishAttempt(attempt);
             return;
         }
+        attempt.resumesWrite = true;
         attempt.writeRefused = false;
         schedule(cluster.options.resumedWriteMillis, () -> {
             if (attempts.containsValue(attempt)) {
@@ -459,6 +561,7 @@ final class SimulatedWorker extends SimulatedProcess {
 
     private void finishAttempt(Attempt attempt) {
         AttemptId attemptId = attempt.command.attemptId();
+        attempt.resumesWrite = false;
         AttemptResult result = runAttempt(attempt, getStage(attemptId.taskId()));
         attempt.writeRefused = result instanceof AttemptFailed failed
                 && failed.failure().hasCode(SpoolErrorCode.SPOOL_FULL)
@@ -466,21 +569,11 @@ final class SimulatedWorker extends SimulatedProcess {
         if (attempt.writeRefused) {
             return;
         }
-        long writeMillis = result
-                        instanceof
-                        AttemptSucceeded(
-                                AttemptId _,
-                                SavedObject output,
-                                boolean _,
-                                InlineCopy _,
-                                long[] _,
-                                var _,
-                                var _,
-                                long _,
-                                AttemptStatistics _)
-                ? output.replicas().stream()
+        long writeMillis = result instanceof AttemptSucceeded saved
+                ? saved.output().replicas().stream()
                         .flatMap(replica -> cluster.findReachableNode(this, replica).stream())
-                        .mapToLong(node -> node.reserveWriteMillis(output.sizeBytes()))
+                        .mapToLong(
+                                node -> node.reserveWriteMillis(saved.output().sizeBytes()))
                         .max()
                         .orElse(0)
                 : 0;
@@ -490,6 +583,7 @@ final class SimulatedWorker extends SimulatedProcess {
                         result instanceof AttemptSucceeded succeeded
                                 ? new AttemptSucceeded(
                                         attemptId,
+                                        succeeded.morselCount(),
                                         succeeded.output(),
                                         false,
                                         InlineCopy.NONE,
@@ -498,10 +592,17 @@ final class SimulatedWorker extends SimulatedProcess {
                                         textNotations,
                                         events.getMillis(),
                                         new AttemptStatistics(
-                                                events.getMillis() - attempt.startMillis,
-                                                attempt.durationMillis,
+                                                describeProgress(attempt).elapsedMillis(),
+                                                describeProgress(attempt).slotMillis(),
+                                                attempt.morsels.stream()
+                                                        .mapToLong(morsel -> morsel.endMillis - morsel.startMillis)
+                                                        .max()
+                                                        .orElseThrow(),
+                                                attempt.getDurationMillis(),
                                                 0,
-                                                getStalledMillis(attempt),
+                                                attempt.morsels.stream()
+                                                        .mapToLong(this::getStalledMillis)
+                                                        .sum(),
                                                 writeMillis,
                                                 0,
                                                 REPORTED_BYTES,
@@ -512,7 +613,7 @@ final class SimulatedWorker extends SimulatedProcess {
                                 : result);
             }
         };
-        attempt.syncing = true;
+
         if (writeMillis == 0) {
             end.run();
         } else {
@@ -524,11 +625,12 @@ final class SimulatedWorker extends SimulatedProcess {
         if (!stalled && attempts.containsKey(attemptId)) {
             attempts.forEach((otherId, other) -> {
                 long longCount = attempts.values().stream()
-                        .filter(each -> each.started && each.getSlotClass() == SlotClass.LONG)
-                        .count();
+                        .filter(each -> each.hasStarted() && each.getSlotClass() == SlotClass.LONG)
+                        .mapToInt(each -> Math.max(1, each.countRunningMorsels()))
+                        .sum();
                 if (StageKey.of(otherId).equals(StageKey.of(attemptId))
                         && other.priority == priority
-                        && (!other.started || longCount < 2L * cluster.options.threadCount)) {
+                        && (!other.hasStarted() || longCount < 2L * cluster.options.threadCount)) {
                     other.priority = AttemptPriority.LONG;
                 }
             });
@@ -553,68 +655,79 @@ final class SimulatedWorker extends SimulatedProcess {
             inputHash = cluster.hashInputs(attempt.descriptor, stage.inputIds());
         }
         for (int inputId : cluster.options.readsInputs ? stage.inputIds() : List.<Integer>of()) {
+            long contentSum = 0;
             for (SavedObject input : attempt.descriptor.inputs().get(inputId).toList()) {
                 OptionalLong content = cluster.readObject(this, input);
                 StageDescriptor current = stages.get(StageKey.of(attemptId));
                 if (content.isEmpty() && current != null && cluster.options.readsRelocatedInputs) {
                     content = cluster.readObject(
                             this,
-                            current.inputs()
-                                    .get(inputId)
-                                    .toList()
-                                    .get(input.attemptId().taskId().taskIndex()));
+                            current.inputs().get(inputId).toList().stream()
+                                    .filter(object -> object.attemptId()
+                                            .taskId()
+                                            .equals(input.attemptId().taskId()))
+                                    .findFirst()
+                                    .orElseThrow());
                 }
                 if (content.isEmpty()) {
-                    return createFailure(
-                            attemptId,
-                            SpoolErrorCode.SPOOL_OBJECT_UNAVAILABLE,
-                            input.attemptId(),
-                            attempt.durationMillis);
+                    return createFailure(attempt, SpoolErrorCode.SPOOL_OBJECT_UNAVAILABLE, input.attemptId());
                 }
-                inputHash = QuerySpec.mix(inputHash, content.getAsLong());
+                contentSum += content.getAsLong();
             }
+            inputHash = QuerySpec.mix(inputHash, contentSum);
         }
-        if (taskIndex == stage.taskCount() - 1 && stage.behavior() == Behavior.OVERFLOWS_SHARED_MEMORY) {
-            return createFailure(attemptId, StageErrorCode.EXCEEDED_SHARED_MEMORY_LIMIT, null, attempt.durationMillis);
+        if (taskIndex + attempt.morsels.size() == stage.taskCount()
+                && stage.behavior() == Behavior.OVERFLOWS_SHARED_MEMORY) {
+            return createFailure(attempt, StageErrorCode.EXCEEDED_SHARED_MEMORY_LIMIT, null);
         }
         if (taskIndex == 0 && stage.behavior() == Behavior.USER_ERROR) {
-            return createFailure(attemptId, StandardErrorCode.DIVISION_BY_ZERO, null, attempt.durationMillis);
+            return createFailure(attempt, StandardErrorCode.DIVISION_BY_ZERO, null);
         }
         if (isSmall
                 || stage.behavior() == Behavior.ALWAYS_OUT_OF_MEMORY
                 || (stage.behavior() == Behavior.FITS_MEMORY_ALONE
-                        && getStartedAttemptIds().stream()
-                                        .map(StageKey::of)
-                                        .filter(StageKey.of(attemptId)::equals)
-                                        .count()
+                        && attempts.values().stream()
+                                        .filter(other -> StageKey.of(other.command.attemptId())
+                                                .equals(StageKey.of(attemptId)))
+                                        .mapToInt(other -> other.morsels.size())
+                                        .sum()
                                 > 1)) {
-            return new AttemptFailed(attemptId, OUT_OF_MEMORY, null, createStatistics(attempt.durationMillis));
+            return new AttemptFailed(
+                    attemptId,
+                    attempt.morsels.size(),
+                    OUT_OF_MEMORY,
+                    null,
+                    createStatistics(attempt.getDurationMillis()));
         }
         if (immediateError != null) {
-            return createFailure(attemptId, immediateError, null, attempt.durationMillis);
+            return createFailure(attempt, immediateError, null);
         }
         if (isUnmounted) {
-            return createFailure(attemptId, ConnectorErrorCode.FILE_MISSING, null, attempt.durationMillis);
+            return createFailure(attempt, ConnectorErrorCode.FILE_MISSING, null);
         }
         boolean fails = broken
                 || (taskIndex == 0 && stage.behavior() == Behavior.ALWAYS_FAILING)
                 || events.drawChance(cluster.options.attemptFailureRate);
-        AttemptResult failure =
-                createFailure(attemptId, StandardErrorCode.GENERIC_INTERNAL_ERROR, null, attempt.durationMillis);
+        AttemptResult failure = createFailure(attempt, StandardErrorCode.GENERIC_INTERNAL_ERROR, null);
         if (fails) {
             cluster.evidence.unavoidableFailures.add(attemptId);
         }
         if (fails && events.random.nextBoolean()) {
             return failure;
         }
-        long content = cluster.getSpec(attemptId.taskId().queryId()).computeContent(stage.id(), taskIndex, inputHash);
+        SortedMap<Integer, Long> contents = new TreeMap<>();
+        long sizeBytes = 0;
+        for (int index = taskIndex; index < taskIndex + attempt.morselCount; index++) {
+            contents.put(
+                    index, cluster.getSpec(attemptId.taskId().queryId()).computeContent(stage.id(), index, inputHash));
+            sizeBytes += stage.taskOutputBytes() * cluster.options.outputScale.applyAsLong(index);
+        }
+        long content = contents.values().stream().mapToLong(Long::longValue).sum();
+        cluster.morselContents.put(content, contents);
         if (stage.behavior() == Behavior.WRITES_FILES) {
             content = cluster.catalog.writeFile(attemptId, content);
         }
-        AttemptResult written = writeOutput(
-                attempt,
-                new StoredObject(
-                        stage.taskOutputBytes() * cluster.options.outputScale.applyAsLong(taskIndex), content));
+        AttemptResult written = writeOutput(attempt, new StoredObject(sizeBytes, content));
         return fails ? failure : written;
     }
 
@@ -641,12 +754,15 @@ final class SimulatedWorker extends SimulatedProcess {
                     < 2) {
                 cluster.evidence.unavoidableFailures.add(attemptId);
             }
-            return createFailure(attemptId, error, null, attempt.durationMillis);
+            return createFailure(attempt, error, null);
         }
-        int pageCount = QuerySpec.getPageCount(attemptId.taskId().taskIndex());
+        int pageCount = IntStream.range(0, attempt.morselCount)
+                .map(offset -> QuerySpec.getPageCount(attemptId.taskId().taskIndex() + offset))
+                .sum();
         SavedObject output = new SavedObject(attemptId, replicas, object.sizeBytes(), 1, pageCount, object.content());
         return new AttemptSucceeded(
                 attemptId,
+                attempt.morselCount,
                 output,
                 false,
                 InlineCopy.NONE,
@@ -654,16 +770,19 @@ final class SimulatedWorker extends SimulatedProcess {
                 files,
                 textNotations,
                 events.getMillis(),
-                createStatistics(attempt.durationMillis));
+                createStatistics(attempt.getDurationMillis()));
     }
 
-    private static AttemptFailed createFailure(
-            AttemptId attemptId, ErrorCode code, AttemptId input, long elapsedMillis) {
+    private static AttemptFailed createFailure(Attempt attempt, ErrorCode code, AttemptId input) {
         return new AttemptFailed(
-                attemptId, Failure.of(code, "Simulated failure"), input, createStatistics(elapsedMillis));
+                attempt.command.attemptId(),
+                attempt.morsels.size(),
+                Failure.of(code, "Simulated failure"),
+                input,
+                createStatistics(attempt.getDurationMillis()));
     }
 
     private static AttemptStatistics createStatistics(long elapsedMillis) {
-        return new AttemptStatistics(elapsedMillis, elapsedMillis, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+        return AttemptStatistics.ofTimes(elapsedMillis, elapsedMillis, elapsedMillis);
     }
 }

@@ -21,15 +21,18 @@ class SimulationTest {
     private static final long MAX_BUG_SEED_COUNT = 2000;
     private static final int MAX_REPORTED_FAILURE_COUNT = 20;
 
-    @Test
-    void everySeedKeepsEveryInvariant() {
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void everySeedKeepsEveryInvariant(boolean groupsMorsels, boolean resumesQueries) {
         Map<String, Long> totals = new ConcurrentSkipListMap<>();
         Map<Long, Throwable> failures = new ConcurrentSkipListMap<>();
         LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT).parallel().forEach(seed -> {
             try {
-                new RandomScenario(seed, InsertedBug.NONE)
-                        .run()
-                        .forEach((name, count) -> totals.merge(name, count, Long::sum));
+                RandomScenario scenario = new RandomScenario(seed, InsertedBug.NONE);
+                if (groupsMorsels) {
+                    var _ = resumesQueries ? scenario.enableMorsels().enableResumes() : scenario.enableMorsels();
+                }
+                scenario.run().forEach((name, count) -> totals.merge(name, count, Long::sum));
             } catch (RuntimeException | AssertionError e) {
                 failures.put(seed, e);
             }
@@ -40,6 +43,9 @@ class SimulationTest {
                 .forEach(failure -> LOG.error("Seed {} failed", failure.getKey(), failure.getValue()));
 
         assertThat(failures).as("failures by seed").isEmpty();
+        if (groupsMorsels && SEED_COUNT > 100) {
+            assertThat(totals.get("shortened attempts")).isPositive();
+        }
     }
 
     @Test

@@ -270,7 +270,9 @@ class SpoolCapacityTest {
     @Test
     @ExpectedFailure("late-output-fills-spool")
     void queriesWhoseOutputNoProjectionForeseesFinishInTurn() {
-        queriesWhoseLastTasksHaveAllOfTheirOutputFinishInTurn(3, 296, 0);
+        for (int seed = 0; seed < 5; seed++) {
+            queriesWhoseLastTasksHaveAllOfTheirOutputFinishInTurn(3, 296, seed);
+        }
     }
 
     @Test

@@ -218,7 +218,17 @@ class ClusterStateTest {
 
     private static StepPlanned createStep(int index, List<SavedObject> winners, Admission admission) {
         StagePlan stage = new StagePlan(
-                index, "", new byte[1], List.of(new byte[1]), new long[1], new int[0], List.of(), 0, false);
+                index,
+                "",
+                new byte[1],
+                List.of(new byte[1]),
+                new long[1],
+                new int[0],
+                new int[0],
+                0,
+                List.of(),
+                0,
+                false);
         return new StepPlanned(
                 QUERY_ID, index, Query.digestWinners(winners), admission, List.of(stage), new byte[1], List.of(0));
     }
@@ -228,12 +238,13 @@ class ClusterStateTest {
         return new TaskCommitted(
                 new AttemptSummary(
                         attemptId,
+                        1,
                         "worker",
                         AttemptState.SAVED,
                         false,
                         1,
                         2,
-                        new AttemptStatistics(1, 1, 0, 0, 0, 0, 0, 0, 0, 0, List.of()),
+                        AttemptStatistics.ofTimes(1, 1, 1),
                         1,
                         1,
                         null),

@@ -1,6 +1,6 @@
 package dev.bobbin.core.id;
 
-/** Identifies a task. Stage IDs and task indexes start at 0. */
+/** Identifies a task, which is a range of its stage's morsels. {@code taskIndex} is the index of the first one. */
 public record TaskId(QueryId queryId, int stageId, int taskIndex) {
     private static final int HASH_MULTIPLIER = 0x9e37_79b9;
 

@@ -31,10 +31,16 @@ public record StoredPage(long groupRowOffset, List<Size> groupSizes, byte[] payl
         }
     }
 
-    /** @param previous the preceding page of the same task */
-    public static StoredPage create(ResultEncoder.Page page, @Nullable StoredPage previous) {
+    /** Creates the first page of a task. */
+    public static StoredPage create(ResultEncoder.Page page) {
         byte[] payload = page.json().length < MIN_COMPRESSED_BYTES ? page.json() : compressJson(page.json());
         Size size = new Size(page.rowCount(), page.json().length, payload.length);
+        return new StoredPage(0, List.of(size), payload);
+    }
+
+    /** Returns this page as the one that follows {@code previous} in a task. */
+    public StoredPage placeAfter(@Nullable StoredPage previous) {
+        Size size = getSize();
         if (previous == null) {
             return new StoredPage(0, List.of(size), payload);
         }

@@ -98,8 +98,8 @@ class CodecTest {
                     .mapToObj("[%d,\"DELIVERED\"],"::formatted)
                     .collect(Collectors.joining())
                     .getBytes(UTF_8);
-            ByteBuffer stored = StoredPage.create(new ResultEncoder.Page(page, rowCount), null)
-                    .encode();
+            ByteBuffer stored =
+                    StoredPage.create(new ResultEncoder.Page(page, rowCount)).encode();
             // The header has the JSON's size, a row offset, a page count and three sizes.
             int headerBytes = Long.BYTES + 5 * Integer.BYTES;
             if (rowCount <= 1) {

@@ -12,8 +12,9 @@ import dev.bobbin.spi.registry.Catalogs;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** The services that a worker provides to the operators of one attempt. Only the attempt's thread calls it. */
+/** The services that a worker provides to the operators of one morsel. Only its thread calls it. */
 public interface TaskEnvironment {
+    /** Returns the ID that the morsel would have as a task of its own. */
     TaskId getTaskId();
 
     Session getSession();

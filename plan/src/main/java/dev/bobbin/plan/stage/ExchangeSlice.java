@@ -41,4 +41,8 @@ public record ExchangeSlice(
     public long getEndOffset(int partition) {
         return offsets != null && partition == partitionEnd - 1 ? offsets.end() : Long.MAX_VALUE;
     }
+
+    public ExchangeSlice withoutFilter() {
+        return new ExchangeSlice(partitionStart, partitionEnd, sizeBytes, offsets, null);
+    }
 }

@@ -9,6 +9,16 @@ import org.jspecify.annotations.Nullable;
  * row order, except that a hash partition keeps only that of rows with equal keys. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface StageOutput {
+    /** Returns the number of partitions that hold the rows, apart from samples. It is 1 for a result. */
+    default int getPartitionCount() {
+        return switch (this) {
+            case Hash hash -> 1 << hash.partitionBits();
+            case Range range -> range.partitionCount();
+            case WindowRanges ranges -> ranges.rangeCount() + ranges.hashPartitionCount();
+            case Single _, Sampled _, Result _ -> 1;
+        };
+    }
+
     /** One partition. */
     record Single() implements StageOutput {}
 
@@ -52,9 +62,6 @@ public sealed interface StageOutput {
             boolean spreadsTies,
             @Nullable HashSelection sampleSelection)
             implements Quantiles {
-        public int getPartitionCount() {
-            return rangeCount + hashPartitionCount;
-        }
 
         @Override
         public WindowRanges withSample(int sharedInputId) {

@@ -1,5 +1,6 @@
 package dev.bobbin.plan.stage;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 
@@ -10,4 +11,12 @@ import java.util.Map;
  * @param estimatedSizeBytes the input size, against which the task's progress is measured
  */
 public record TaskInputs(
-        Map<Integer, List<Split>> splits, Map<Integer, ExchangeSlice> slices, long estimatedSizeBytes) {}
+        Map<Integer, List<Split>> splits, Map<Integer, ExchangeSlice> slices, long estimatedSizeBytes) {
+    /** Returns whether both read only exchanges, and differ at most in the rows that they keep of those. */
+    public boolean readsSameBlocks(TaskInputs other) {
+        return splits.isEmpty()
+                && !slices.isEmpty()
+                && Maps.transformValues(slices, ExchangeSlice::withoutFilter)
+                        .equals(Maps.transformValues(other.slices, ExchangeSlice::withoutFilter));
+    }
+}

@@ -138,7 +138,7 @@ final class PartitionTaskPlanner {
     }
 
     private ExchangeSlice getSlice(InputSizes input, Range range) {
-        int storedCount = StageSizes.getPartitionCount(input.output());
+        int storedCount = input.output().getPartitionCount();
         if (storedCount >= partitionSizes.length) {
             int factor = storedCount / partitionSizes.length;
             return StageSizes.createSlice(input.storedSizes(), range.start() * factor, range.end() * factor);

@@ -32,8 +32,8 @@ record StageSizes(List<StageSummary> summaries, SavedStages savedStages) {
         StageOutput output = getSummary(stageId).output();
         return output instanceof StageOutput.Sampled
                         || (output instanceof StageOutput.Hash hash && hash.sampleRowCount() > 0)
-                ? createSlice(savedStages.getPartitionSizesBytes(stageId), 0, getPartitionCount(output))
-                : new ExchangeSlice(0, getPartitionCount(output), getSizeBytes(stageId));
+                ? createSlice(savedStages.getPartitionSizesBytes(stageId), 0, output.getPartitionCount())
+                : new ExchangeSlice(0, output.getPartitionCount(), getSizeBytes(stageId));
     }
 
     static ExchangeSlice createSlice(long[] partitionSizes, int partitionStart, int partitionEnd) {
@@ -45,16 +45,7 @@ record StageSizes(List<StageSummary> summaries, SavedStages savedStages) {
 
     /** Returns the number of partitions that hold the stage's rows. */
     int getPartitionCount(int stageId) {
-        return getPartitionCount(getSummary(stageId).output());
-    }
-
-    static int getPartitionCount(StageOutput output) {
-        return switch (output) {
-            case StageOutput.Hash hash -> 1 << hash.partitionBits();
-            case StageOutput.Range range -> range.partitionCount();
-            case StageOutput.WindowRanges ranges -> ranges.getPartitionCount();
-            case StageOutput.Single _, StageOutput.Sampled _, StageOutput.Result _ -> 1;
-        };
+        return getSummary(stageId).output().getPartitionCount();
     }
 
     /** Returns the bytes of {@code partitionCount} equal ranges of the stage's partitions. The parts of one stored partition are assumed to be equal. */

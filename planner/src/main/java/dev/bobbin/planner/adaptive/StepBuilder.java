@@ -180,7 +180,7 @@ final class StepBuilder {
 
     /** Adds a stage whose output later steps may divide among tasks, and returns its read for the remaining plan. */
     ExchangeRead addStage(Pipeline pipeline, StageOutput output) {
-        return addStage(pipeline, StageSizes.getPartitionCount(output), _ -> output, false);
+        return addStage(pipeline, output.getPartitionCount(), _ -> output, false);
     }
 
     ExchangeRead addHashStage(Pipeline pipeline, List<Integer> keys, boolean spreadNulls) {
@@ -318,7 +318,13 @@ final class StepBuilder {
                     "The query needs more than the limit of %s stages".formatted(MAX_STAGE_COUNT));
         }
         long outputBytes = (long) CostModel.estimateSavedBytes(pipeline.estimate());
-        stages.add(new Stage(stageId, fragment, tasks, inputStageIds, outputBytes));
+        stages.add(new Stage(
+                stageId,
+                fragment,
+                tasks,
+                inputStageIds,
+                outputBytes,
+                inputs.settings().hasExplicitTaskSize() ? inputs.settings().maxTaskInputBytes() : Long.MAX_VALUE));
         summaries.add(new StageSummary(
                 output,
                 tasks.size(),

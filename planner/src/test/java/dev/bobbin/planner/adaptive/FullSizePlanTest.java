@@ -58,7 +58,7 @@ class FullSizePlanTest {
                 .isBetween(10_000, 30_000);
         assertThat(stages.stream()
                         .mapToLong(stage -> (long) stage.tasks().size()
-                                * StageSizes.getPartitionCount(stage.fragment().output()))
+                                * stage.fragment().output().getPartitionCount())
                         .sum())
                 .isLessThanOrEqualTo(200_000_000);
     }
@@ -119,7 +119,7 @@ class FullSizePlanTest {
 
         Stage scan = planStages(sql, 12_500, 1).getFirst();
 
-        assertThat(StageSizes.getPartitionCount(scan.fragment().output())).isEqualTo(8192);
+        assertThat(scan.fragment().output().getPartitionCount()).isEqualTo(8192);
         assertThat(scan.tasks().size()).isEqualTo(4000);
     }
 
@@ -182,8 +182,7 @@ class FullSizePlanTest {
                 saved.addStage(
                         stage.estimatedOutputBytes() / SAVED_ROW_BYTES,
                         SyntheticStages.divideEqually(
-                                sizeBytes,
-                                StageSizes.getPartitionCount(stage.fragment().output())));
+                                sizeBytes, stage.fragment().output().getPartitionCount()));
                 stages.add(stage);
             }
             plan = step.remainingPlan();

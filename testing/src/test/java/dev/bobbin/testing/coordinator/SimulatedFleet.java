@@ -25,7 +25,6 @@ import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.client.InlineCopy;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -134,7 +133,7 @@ final class SimulatedFleet implements AutoCloseable {
     /** Starts every attempt at once, so the leader's assignments alone limit its concurrency. */
     private final class Worker {
         private final WorkerInfo info;
-        private final Set<AttemptId> running = new HashSet<>();
+        private final Map<AttemptId, Integer> morselCountsByRunningId = new HashMap<>();
         private final Map<AttemptId, AttemptResult> results = new HashMap<>();
         private Connection<WorkerControlMessage> leader;
         private long term;
@@ -164,9 +163,14 @@ final class SimulatedFleet implements AutoCloseable {
         }
 
         private List<AttemptProgress> listProgress() {
-            return running.stream()
-                    .map(attemptId -> new AttemptProgress(attemptId, true, 0.5, 1, 1, 0))
+            return morselCountsByRunningId.keySet().stream()
+                    .map(this::describeProgress)
                     .toList();
+        }
+
+        private AttemptProgress describeProgress(AttemptId attemptId) {
+            int morselCount = morselCountsByRunningId.get(attemptId);
+            return new AttemptProgress(attemptId, morselCount, morselCount, 0, 0.5, 1, 1, 1, 0);
         }
 
         private synchronized void handleCommand(
@@ -188,13 +192,14 @@ final class SimulatedFleet implements AutoCloseable {
                             List.<QueryId>of()));
                 }
                 case StartAttempt start -> {
-                    running.add(start.attemptId());
+                    morselCountsByRunningId.put(
+                            start.attemptId(), start.morselInputs().size());
                     TaskId taskId = start.attemptId().taskId();
                     if (firstTermByTaskId.computeIfAbsent(taskId, _ -> term) != term) {
                         restartedTaskIds.add(taskId);
                     }
                     startedAttemptCount.incrementAndGet();
-                    leader.send(new WorkerControlMessage.AttemptStarted(start.attemptId()));
+                    leader.send(new WorkerControlMessage.AttemptProgressed(describeProgress(start.attemptId())));
                     scheduleCompletion(start);
                 }
                 case WorkerControlMessage.AcknowledgeResults acknowledge -> {
@@ -208,13 +213,14 @@ final class SimulatedFleet implements AutoCloseable {
                 case WorkerControlMessage.DefineStage _,
                         WorkerControlMessage.RecordLogSequence _,
                         WorkerControlMessage.RelocateInputs _,
+                        WorkerControlMessage.ShortenAttempt _,
                         WorkerControlMessage.AssignSpoolNodes _,
                         WorkerControlMessage.EndStage _ -> {}
             }
         }
 
         private void dropAttempts(Predicate<AttemptId> matches) {
-            running.removeIf(matches);
+            morselCountsByRunningId.keySet().removeIf(matches);
             results.keySet().removeIf(matches);
         }
 
@@ -224,14 +230,15 @@ final class SimulatedFleet implements AutoCloseable {
 
         private synchronized void finishAttempt(StartAttempt start) {
             AttemptId attemptId = start.attemptId();
-            if (running.contains(attemptId) && allowedCompletionCount.getAndDecrement() <= 0) {
+            if (morselCountsByRunningId.containsKey(attemptId) && allowedCompletionCount.getAndDecrement() <= 0) {
                 scheduleCompletion(start);
-            } else if (running.remove(attemptId)) {
+            } else if (morselCountsByRunningId.remove(attemptId) != null) {
                 List<SpoolEndpoint> replicas = start.spoolNodes().subList(0, 2);
                 replicas.forEach(
                         replica -> objectsByNodeId.get(replica.nodeId()).add(attemptId));
                 AttemptResult result = new WorkerControlMessage.AttemptSucceeded(
                         attemptId,
+                        start.morselInputs().size(),
                         new SavedObject(attemptId, replicas, OBJECT_BYTES, 0, 0, 0),
                         false,
                         InlineCopy.NONE,
@@ -239,7 +246,7 @@ final class SimulatedFleet implements AutoCloseable {
                         List.of(),
                         List.of(),
                         0,
-                        new AttemptStatistics(taskMillis, taskMillis, 0, 0, 0, 0, 0, 0, 0, 0, List.of()));
+                        AttemptStatistics.ofTimes(taskMillis, taskMillis, taskMillis));
                 results.put(attemptId, result);
                 leader.send(result);
             }

@@ -254,6 +254,7 @@ class WebUiIT {
             List<AttemptStatus> attempts = new ArrayList<>(details.attempts());
             attempts.add(new AttemptStatus(
                     new AttemptId(failed.attemptId().taskId(), 0, 1, 2),
+                    1,
                     "worker3",
                     AttemptState.CANCELED,
                     false,
@@ -437,6 +438,7 @@ class WebUiIT {
                     createRetriedDetails(status).stages(),
                     List.of(new AttemptStatus(
                             attemptId,
+                            1,
                             "worker1",
                             AttemptState.RUNNING,
                             false,
@@ -615,6 +617,7 @@ class WebUiIT {
                     - Duration.ofMinutes(16).toMillis();
             AttemptStatus inherited = new AttemptStatus(
                     new AttemptId(new TaskId(status.queryId(), 0, 1), 0, 1, 0),
+                    1,
                     "worker3",
                     AttemptState.FAILED,
                     false,
@@ -833,6 +836,8 @@ class WebUiIT {
                         "Scan shipments",
                         10,
                         10,
+                        10,
+                        10,
                         0,
                         1,
                         9000,
@@ -846,6 +851,7 @@ class WebUiIT {
                 List.of(
                         new AttemptStatus(
                                 new AttemptId(taskId, 0, 1, 0),
+                                1,
                                 "worker1",
                                 AttemptState.FAILED,
                                 false,
@@ -858,6 +864,7 @@ class WebUiIT {
                                 failure),
                         new AttemptStatus(
                                 new AttemptId(taskId, 0, 1, 1),
+                                1,
                                 "worker2",
                                 AttemptState.SAVED,
                                 false,
@@ -879,6 +886,7 @@ class WebUiIT {
                     long attemptStart = start + (long) (index * millisPerTask);
                     return new AttemptStatus(
                             new AttemptId(new TaskId(status.queryId(), index * 3 / TASK_COUNT, index), 0, 1, 0),
+                            1,
                             "worker" + index % 12,
                             failed ? AttemptState.FAILED : AttemptState.SAVED,
                             index % 67 == 0,
@@ -896,6 +904,8 @@ class WebUiIT {
                         stageId,
                         stageId == 2 ? List.of(0, 1) : List.of(),
                         "Scan " + MARKUP,
+                        6667,
+                        6667,
                         6667,
                         6667,
                         0,

@@ -5,19 +5,18 @@ import dev.bobbin.core.result.StoredPage;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Writes the query's result, with one partition for each page. */
 final class ResultWriter implements OutputWriter {
     private final ResultEncoder encoder;
-    private @Nullable StoredPage lastPage;
+
     private int pageCount;
 
     ResultWriter(List<Type> types, BlockSink sink) {
-        encoder = new ResultEncoder(types, page -> {
-            lastPage = StoredPage.create(page, lastPage);
-            sink.accept(pageCount++, page.rowCount(), lastPage.encode());
-        });
+        encoder = new ResultEncoder(
+                types,
+                page -> sink.accept(
+                        pageCount++, page.rowCount(), StoredPage.create(page).encode()));
     }
 
     @Override

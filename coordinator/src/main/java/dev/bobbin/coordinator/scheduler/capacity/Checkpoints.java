@@ -110,6 +110,6 @@ public final class Checkpoints {
     }
 
     private static long getSavedTaskMillis(Query query) {
-        return query.sumTotals(StageTotals::savedElapsedMillis);
+        return query.sumTotals(StageTotals::savedSlotMillis);
     }
 }

@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** Projects the output that a query has yet to save. Adjacent tasks read similar input, so its latest tasks count as well as all of them. */
 final class GrowthProjection {
-    private static final int MIN_SAMPLE_TASK_COUNT = 4;
+    private static final int MIN_SAMPLE_MORSEL_COUNT = 4;
 
     /**
      * @param end the stage's totals at the end of the latest sample
@@ -43,7 +43,7 @@ final class GrowthProjection {
         Sample sample = samplesByStageId.computeIfAbsent(stage.getId(), _ -> new Sample(totals, 0));
         long inputBytes = totals.savedInputBytes() - sample.end().savedInputBytes();
         if (inputBytes > 0
-                && totals.completedTaskCount() - sample.end().completedTaskCount() >= MIN_SAMPLE_TASK_COUNT) {
+                && totals.completedMorselCount() - sample.end().completedMorselCount() >= MIN_SAMPLE_MORSEL_COUNT) {
             sample = new Sample(
                     totals, (double) (totals.outputBytes() - sample.end().outputBytes()) / inputBytes);
             samplesByStageId.put(stage.getId(), sample);

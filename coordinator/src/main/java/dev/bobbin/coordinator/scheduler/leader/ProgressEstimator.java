@@ -24,7 +24,7 @@ final class ProgressEstimator {
 
     private ProgressEstimator() {}
 
-    /** @param runningFractions by stage ID, the sum of the input fractions that the running tasks have read */
+    /** @param runningFractions by stage ID, the sum of the input fractions that the morsels of the running tasks have read */
     static WorkEstimate estimateWork(Query query, Map<Integer, Double> runningFractions) {
         Admission admission = query.getAdmission();
         if (admission == null) {
@@ -42,17 +42,17 @@ final class ProgressEstimator {
         for (StageState stage : query.getStages()) {
             StageTotals totals = stage.getTotals();
             double rate = totals.savedInputBytes() > 0
-                    ? (double) totals.savedElapsedMillis() / totals.savedInputBytes()
+                    ? (double) totals.savedSlotMillis() / totals.savedInputBytes()
                     : isScan(stage) ? scanRate : exchangeRate;
-            double minMillis = totals.completedTaskCount() > 0
-                    ? (double) totals.savedElapsedMillis()
+            double minMillis = totals.completedMorselCount() > 0
+                    ? (double) totals.savedSlotMillis()
                     : estimateReadMillis(query, stage.getPlan().inputStageIds());
             double stageMillis = Math.max(minMillis, rate * stage.getInputSizeBytes());
             double runningShare = runningFractions.getOrDefault(stage.getId(), 0.0)
-                    / Math.max(1, stage.getTaskCount() - totals.completedTaskCount());
-            double remainingMillis = (1 - Math.clamp(runningShare, 0, 1)) * (stageMillis - totals.savedElapsedMillis());
+                    / Math.max(1, stage.getMorselCount() - totals.completedMorselCount());
+            double remainingMillis = (1 - Math.clamp(runningShare, 0, 1)) * (stageMillis - totals.savedSlotMillis());
             completedMillis += stageMillis - remainingMillis;
-            if (isScan(stage) || totals.completedTaskCount() > 0) {
+            if (isScan(stage) || totals.completedMorselCount() > 0) {
                 pendingMillis += remainingMillis;
             } else {
                 unmeasuredMillis += remainingMillis;
@@ -78,10 +78,9 @@ final class ProgressEstimator {
         for (int stageId : stageIds) {
             StageState stage = query.getStage(stageId);
             StageTotals totals = stage.getTotals();
-            millis +=
-                    Math.min((double) totals.savedElapsedMillis(), MAX_ASSUMED_MILLIS_PER_ROW * totals.outputRowCount())
-                            * stage.getTaskCount()
-                            / Math.max(1, totals.completedTaskCount());
+            millis += Math.min((double) totals.savedSlotMillis(), MAX_ASSUMED_MILLIS_PER_ROW * totals.outputRowCount())
+                    * stage.getMorselCount()
+                    / Math.max(1, totals.completedMorselCount());
         }
         return millis;
     }
@@ -92,7 +91,7 @@ final class ProgressEstimator {
 
     private static double measureMillisPerByte(List<StageState> stages, double assumedRate) {
         double millis = stages.stream()
-                .mapToLong(stage -> stage.getTotals().savedElapsedMillis())
+                .mapToLong(stage -> stage.getTotals().savedSlotMillis())
                 .sum();
         double bytes = stages.stream()
                 .mapToLong(stage -> stage.getTotals().savedInputBytes())

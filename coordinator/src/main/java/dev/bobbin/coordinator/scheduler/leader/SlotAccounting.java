@@ -14,8 +14,8 @@ import java.util.TreeMap;
 
 /** Computes a stage's {@link SlotTime} from its logged attempts, so a failover does not change it. */
 final class SlotAccounting {
-    /** By worker ID and time, the change in the number of attempts that run or wait for memory. */
-    private final Map<String, SortedMap<Long, Integer>> countChanges = new HashMap<>();
+    /** By worker ID and time, the change in the number of morsels that run or wait for memory. */
+    private final Map<String, SortedMap<Long, Double>> countChanges = new HashMap<>();
 
     private long startMillis = Long.MAX_VALUE;
     private long barrierStartMillis;
@@ -40,7 +40,8 @@ final class SlotAccounting {
      */
     static SlotTime computeSlotTime(StageState stage, Map<String, WorkerInfo> workers, long createdEpochMillis) {
         SlotAccounting accounting = new SlotAccounting();
-        stage.getTasks().forEach(accounting::addTask);
+        stage.streamAttempts().forEach(accounting::addAttempt);
+        stage.getTasks().values().forEach(accounting::addTask);
         accounting.countChanges.forEach((workerId, changes) -> {
             WorkerInfo worker = workers.get(workerId);
             accounting.addWorker(changes, worker == null ? Integer.MAX_VALUE : worker.threadCount());
@@ -52,7 +53,7 @@ final class SlotAccounting {
     }
 
     private void addTask(Task task) {
-        task.attempts().forEach(this::addAttempt);
+
         barrierStartMillis = Math.max(
                 barrierStartMillis,
                 task.attempts().stream()
@@ -66,16 +67,19 @@ final class SlotAccounting {
     }
 
     private void addAttempt(AttemptSummary attempt) {
-        SortedMap<Long, Integer> changes = countChanges.computeIfAbsent(attempt.workerId(), _ -> new TreeMap<>());
-        changes.merge(getSlotStartMillis(attempt), 1, Integer::sum);
-        changes.merge(attempt.endEpochMillis(), -1, Integer::sum);
+        AttemptStatistics used = attempt.statistics();
+        // The log has only the mean number of an attempt's running morsels. Multiples of 1/16 add up without rounding
+        // errors.
+        double width = Math.max(1, Math.floor(16.0 * used.slotMillis() / Math.max(1, used.elapsedMillis())) / 16);
+        SortedMap<Long, Double> changes = countChanges.computeIfAbsent(attempt.workerId(), _ -> new TreeMap<>());
+        changes.merge(getSlotStartMillis(attempt), width, Double::sum);
+        changes.merge(attempt.endEpochMillis(), -width, Double::sum);
         startMillis = Math.min(startMillis, getSlotStartMillis(attempt));
         endMillis = Math.max(endMillis, attempt.endEpochMillis());
 
-        AttemptStatistics used = attempt.statistics();
-        long elapsedMillis = attempt.endEpochMillis() - attempt.startEpochMillis();
-        attemptMillis += elapsedMillis + used.memoryWaitMillis();
-        memoryWaitMillis += used.memoryWaitMillis();
+        long elapsedMillis = (long) (width * (attempt.endEpochMillis() - attempt.startEpochMillis()));
+        attemptMillis += elapsedMillis + (long) (width * used.memoryWaitMillis());
+        memoryWaitMillis += (long) (width * used.memoryWaitMillis());
         if (attempt.state() == AttemptState.SAVED) {
             inputWaitMillis += used.inputWaitMillis();
             syncMillis += used.syncMillis();
@@ -86,38 +90,38 @@ final class SlotAccounting {
         }
     }
 
-    private void addWorker(SortedMap<Long, Integer> changes, int threadCount) {
-        int attemptCount = 0;
+    private void addWorker(SortedMap<Long, Double> changes, int threadCount) {
+        double morselCount = 0;
         int peakCount = 1;
         long previousMillis = startMillis;
-        for (Map.Entry<Long, Integer> change : changes.entrySet()) {
-            int usedCount = Math.min(attemptCount, threadCount);
-            peakCount = Math.max(peakCount, usedCount);
-            usedMillis += usedCount * (change.getKey() - previousMillis);
+        for (Map.Entry<Long, Double> change : changes.entrySet()) {
+            double usedCount = Math.min(morselCount, threadCount);
+            peakCount = Math.max(peakCount, (int) Math.ceil(usedCount));
+            usedMillis += (long) (usedCount * (change.getKey() - previousMillis));
             usedAtBarrierMillis +=
-                    usedCount * Math.max(0, change.getKey() - Math.max(previousMillis, barrierStartMillis));
+                    (long) (usedCount * Math.max(0, change.getKey() - Math.max(previousMillis, barrierStartMillis)));
             previousMillis = change.getKey();
-            attemptCount += change.getValue();
+            morselCount += change.getValue();
         }
         slotCount += peakCount;
     }
 
     /** Sums the times before {@code createdEpochMillis} in which no attempt ran, because the query waited for its resume. */
     private void addPauses(long createdEpochMillis) {
-        SortedMap<Long, Integer> changes = new TreeMap<>();
+        SortedMap<Long, Double> changes = new TreeMap<>();
         countChanges
                 .values()
-                .forEach(worker -> worker.forEach((millis, change) -> changes.merge(millis, change, Integer::sum)));
-        int attemptCount = 0;
+                .forEach(worker -> worker.forEach((millis, change) -> changes.merge(millis, change, Double::sum)));
+        double morselCount = 0;
         long previousMillis = startMillis;
-        for (Map.Entry<Long, Integer> change : changes.entrySet()) {
-            if (attemptCount == 0) {
+        for (Map.Entry<Long, Double> change : changes.entrySet()) {
+            if (morselCount == 0) {
                 long pauseEndMillis = Math.min(change.getKey(), createdEpochMillis);
                 pauseMillis += Math.max(0, pauseEndMillis - previousMillis);
                 pauseAtBarrierMillis += Math.max(0, pauseEndMillis - Math.max(previousMillis, barrierStartMillis));
             }
             previousMillis = change.getKey();
-            attemptCount += change.getValue();
+            morselCount += change.getValue();
         }
     }
 

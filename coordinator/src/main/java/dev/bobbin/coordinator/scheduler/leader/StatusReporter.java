@@ -147,7 +147,7 @@ final class StatusReporter {
                     .toList();
             List<AttemptStatus> live = liveByStageId.getOrDefault(stage.getId(), List.of());
             stages.add(describeStage(query, stage, live.size(), sumCpuMillis(stageUnapplied)));
-            stage.getTasks().forEach(task -> task.attempts().forEach(ended -> attempts.add(describeAttempt(ended))));
+            stage.streamAttempts().forEach(ended -> attempts.add(describeAttempt(ended)));
             stageUnapplied.forEach(ended -> attempts.add(describeAttempt(ended)));
             attempts.addAll(live);
         }
@@ -218,7 +218,9 @@ final class StatusReporter {
                 workers.getAll().stream()
                         .mapToInt(worker -> worker.getAttemptCount())
                         .sum(),
-                queries.getRunning().stream().mapToInt(tasks::countQueuedTasks).sum(),
+                queries.getRunning().stream()
+                        .mapToInt(tasks::countQueuedMorsels)
+                        .sum(),
                 estimateDesiredThreadCount(),
                 capacity.getTotalBytes(),
                 spool.getNodes().getAll().stream()
@@ -258,7 +260,7 @@ final class StatusReporter {
         if (unavailableReason != null) {
             return "the cluster: " + unavailableReason;
         }
-        if (run.isWaiting() || tasks.countQueuedTasks(run) == 0) {
+        if (run.isWaiting() || tasks.countQueuedMorsels(run) == 0) {
             return run.findWaitReason().orElse(null);
         }
         if (run.isAtMemoryLimit()) {
@@ -296,7 +298,9 @@ final class StatusReporter {
                 outcome == null ? work.estimateMinRemainingMillis(elapsedMillis - queuedMillis) : null,
                 outcome == null ? work.estimateRemainingMillis(elapsedMillis - queuedMillis) : null,
                 query.getStages().size(),
-                query.getStages().stream().mapToInt(StageState::getTaskCount).sum(),
+                query.getStages().stream()
+                        .mapToInt(StageState::estimateTaskCount)
+                        .sum(),
                 (int) query.sumTotals(StageTotals::completedTaskCount),
                 run.map(QueryRun::getAttemptCount).orElse(0),
                 (int) query.sumTotals(StageTotals::failedAttemptCount),
@@ -325,13 +329,15 @@ final class StatusReporter {
                 stage.getId(),
                 stage.getPlan().inputStageIds(),
                 stage.getPlan().description(),
-                stage.getTaskCount(),
+                stage.estimateTaskCount(),
                 totals.completedTaskCount(),
+                stage.getMorselCount(),
+                totals.completedMorselCount(),
                 runningAttemptCount,
                 totals.failedAttemptCount(),
                 totals.cpuMillis() + unappliedCpuMillis,
-                totals.savedElapsedMillis(),
-                totals.maxTaskMillis(),
+                totals.savedSlotMillis(),
+                totals.maxMorselMillis(),
                 totals.outputRowCount(),
                 totals.outputBytes(),
                 totals.maxTaskOutputBytes(),
@@ -343,6 +349,7 @@ final class StatusReporter {
     private static List<OperatorStatistics> sumOperators(StageState stage) {
         Map<Integer, OperatorStatistics> sums = new TreeMap<>();
         stage.getTasks()
+                .values()
                 .forEach(task -> task.attempts().stream()
                         .filter(attempt -> attempt.state() == AttemptState.SAVED)
                         .findFirst()
@@ -356,6 +363,7 @@ final class StatusReporter {
     private static AttemptStatus describeAttempt(AttemptSummary attempt) {
         return new AttemptStatus(
                 attempt.attemptId(),
+                attempt.morselCount(),
                 attempt.workerId(),
                 attempt.state(),
                 attempt.speculative(),

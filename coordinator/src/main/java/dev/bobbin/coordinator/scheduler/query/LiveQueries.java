@@ -113,12 +113,12 @@ public final class LiveQueries {
         running.add(run);
     }
 
-    public void addAttempt(QueryRun run, long memoryBytes, boolean shortAttempt) {
-        run.addAttempt(memoryBytes, ++assignmentCount, shortAttempt);
+    public void addAttempt(QueryRun run, boolean shortAttempt) {
+        run.addAttempt(++assignmentCount, shortAttempt);
     }
 
-    public void removeAttempt(QueryRun run, long memoryBytes) {
-        run.removeAttempt(memoryBytes);
+    public void removeAttempt(QueryRun run) {
+        run.removeAttempt();
     }
 
     public void remove(QueryRun run) {

@@ -22,9 +22,9 @@ public final class QueryRun {
     /** The order in which queries get free slots: by the use of the group, then of the user, then of the query. */
     public static final Comparator<QueryRun> FAIR_ORDER = Comparator.comparingDouble(QueryRun::getGroupLoad)
             .thenComparingLong(run -> run.groupShare.getLastAssignmentNumber())
-            .thenComparingInt(run -> run.userShare.getAttemptCount())
+            .thenComparingInt(run -> run.userShare.getSlotCount())
             .thenComparingLong(run -> run.userShare.getLastAssignmentNumber())
-            .thenComparingInt(run -> run.attemptCount)
+            .thenComparingInt(run -> run.slotCount)
             .thenComparingLong(run -> run.starved ? run.lastActiveMillis : Long.MAX_VALUE)
             .thenComparingLong(run -> run.turnNumber);
 
@@ -94,6 +94,7 @@ public final class QueryRun {
     private long startMillis = NOT_STARTED;
     private long lastRequestMillis;
     private int attemptCount;
+    private int slotCount;
     private long lastActiveMillis;
     private boolean activeSinceLastCheck = true;
     private boolean starved;
@@ -139,9 +140,9 @@ public final class QueryRun {
         return group;
     }
 
-    /** Returns the number of attempts of the query's resource group for each unit of its weight. */
+    /** Returns the number of slots of the query's resource group for each unit of its weight. */
     public double getGroupLoad() {
-        return (double) groupShare.getAttemptCount() / group.weight();
+        return (double) groupShare.getSlotCount() / group.weight();
     }
 
     void setGroup(ResourceGroup group) {
@@ -276,15 +277,25 @@ public final class QueryRun {
         return attemptCount;
     }
 
+    /** Returns the number of morsels that its attempts can run at one time. */
+    public int getSlotCount() {
+        return slotCount;
+    }
+
+    /** Returns how many further slots of {@code slotMemoryBytes} the memory limit of its group allows. */
+    public long countAvailableSlots(long slotMemoryBytes) {
+        return (group.maxMemoryBytes() - groupShare.getTaskMemoryBytes()) / Math.max(1, slotMemoryBytes);
+    }
+
     public MonotonicProgress getProgress() {
         return progress;
     }
 
-    /** Returns whether another attempt would take the query's group over its memory limit. One attempt always runs. */
+    /** Returns whether another slot would take the query's group over its memory limit. One attempt always runs. */
     public boolean isAtMemoryLimit() {
         long memoryBytes = groupShare.getTaskMemoryBytes();
-        return groupShare.getAttemptCount() > 0
-                && memoryBytes + memoryBytes / groupShare.getAttemptCount() > group.maxMemoryBytes();
+        return groupShare.getSlotCount() > 0
+                && memoryBytes + memoryBytes / groupShare.getSlotCount() > group.maxMemoryBytes();
     }
 
     /** Describes the limit on running queries that prevents the query's admission. */
@@ -329,13 +340,13 @@ public final class QueryRun {
         return listeners;
     }
 
-    void addAttempt(long memoryBytes, long assignmentNumber, boolean shortAttempt) {
+    void addAttempt(long assignmentNumber, boolean shortAttempt) {
         turnNumber = shortAttempt ? turnNumber : assignmentNumber;
         attemptCount++;
         activeSinceLastCheck = true;
         starved = false;
-        groupShare.addAttempt(memoryBytes, assignmentNumber);
-        userShare.addAttempt(memoryBytes, assignmentNumber);
+        groupShare.recordAssignment(assignmentNumber);
+        userShare.recordAssignment(assignmentNumber);
     }
 
     void checkStarvation(long nowMillis) {
@@ -346,10 +357,14 @@ public final class QueryRun {
         starved = nowMillis - lastActiveMillis >= STARVATION_TIMEOUT_MILLIS;
     }
 
-    void removeAttempt(long memoryBytes) {
+    void removeAttempt() {
         attemptCount--;
-        groupShare.removeAttempt(memoryBytes);
-        userShare.removeAttempt(memoryBytes);
+    }
+
+    public void addSlots(int delta, long slotMemoryBytes) {
+        slotCount += delta;
+        groupShare.addSlots(delta, slotMemoryBytes);
+        userShare.addSlots(delta, slotMemoryBytes);
     }
 
     private void countAdmission(int delta) {

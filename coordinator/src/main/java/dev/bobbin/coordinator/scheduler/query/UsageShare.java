@@ -6,7 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 final class UsageShare {
     private int liveQueryCount;
     private int admittedQueryCount;
-    private int attemptCount;
+    private int slotCount;
     private long taskMemoryBytes;
     private long lastAssignmentNumber;
 
@@ -23,8 +23,8 @@ final class UsageShare {
         return admittedQueryCount;
     }
 
-    int getAttemptCount() {
-        return attemptCount;
+    int getSlotCount() {
+        return slotCount;
     }
 
     long getTaskMemoryBytes() {
@@ -44,15 +44,13 @@ final class UsageShare {
         admittedQueryCount = checkCount(admittedQueryCount + delta);
     }
 
-    void addAttempt(long memoryBytes, long assignmentNumber) {
-        attemptCount++;
-        taskMemoryBytes += memoryBytes;
+    void recordAssignment(long assignmentNumber) {
         lastAssignmentNumber = assignmentNumber;
     }
 
-    void removeAttempt(long memoryBytes) {
-        attemptCount = checkCount(attemptCount - 1);
-        taskMemoryBytes -= memoryBytes;
+    void addSlots(int delta, long slotMemoryBytes) {
+        slotCount = checkCount(slotCount + delta);
+        taskMemoryBytes += delta * slotMemoryBytes;
     }
 
     private static int checkCount(int count) {

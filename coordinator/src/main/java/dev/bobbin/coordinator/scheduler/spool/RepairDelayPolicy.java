@@ -34,22 +34,21 @@ record RepairDelayPolicy(long defaultDelayMillis, LiveQueries queries, SpoolNode
 
     /** The stages of a step get slots in their order, so those after the last reader of {@code input} do not delay it. */
     private double estimateMillisUntilConsumed(Query query, StageState input) {
-        int attemptCount =
-                queries.find(query.getId()).map(QueryRun::getAttemptCount).orElse(0);
+        int slotCount = queries.find(query.getId()).map(QueryRun::getSlotCount).orElse(0);
         return query.getStepStages().reversed().stream()
                         .dropWhile(stage -> !stage.getPlan().inputStageIds().contains(input.getId()))
                         .mapToDouble(RepairDelayPolicy::estimateRemainingTaskMillis)
                         .sum()
-                / Math.max(1, attemptCount);
+                / Math.max(1, slotCount);
     }
 
     /** Returns the total time of the unsaved tasks, or infinity if none is saved. */
     private static double estimateRemainingTaskMillis(StageState stage) {
         StageTotals totals = stage.getTotals();
-        return totals.completedTaskCount() == 0
+        return totals.completedMorselCount() == 0
                 ? Double.POSITIVE_INFINITY
-                : (double) totals.savedElapsedMillis()
-                        / totals.completedTaskCount()
-                        * (stage.getTaskCount() - stage.getSavedTaskCount());
+                : (double) totals.savedSlotMillis()
+                        / totals.completedMorselCount()
+                        * (stage.getMorselCount() - stage.getSavedMorselCount());
     }
 }

@@ -157,7 +157,7 @@ final class ReplicaRepairer {
             for (StageState stage : query.getStages()) {
                 if (stage.isNeeded()) {
                     long delayMillis = delayPolicy.computeDelayMillis(query, stage);
-                    stage.getTasks().forEach(task -> checkTask(query, task, delayMillis));
+                    stage.getTasks().values().forEach(task -> checkTask(query, task, delayMillis));
                 }
             }
         }

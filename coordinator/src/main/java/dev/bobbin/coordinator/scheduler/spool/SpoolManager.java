@@ -410,7 +410,9 @@ public final class SpoolManager {
     private void removeMissingReplicas(RemoteSpoolNode node, Set<AttemptId> present, long requestSequence) {
         for (Query query : state.getQueries()) {
             for (StageState stage : query.getStages()) {
-                for (Task task : stage.isNeeded() || stage.isConsumed() ? stage.getTasks() : List.<Task>of()) {
+                for (Task task : stage.isNeeded() || stage.isConsumed()
+                        ? stage.getTasks().values()
+                        : List.<Task>of()) {
                     SavedObject winner = task.findRetainedObject().orElse(null);
                     if (winner != null
                             && task.placementSequence() <= requestSequence

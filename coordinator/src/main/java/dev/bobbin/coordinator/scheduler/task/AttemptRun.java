@@ -2,6 +2,7 @@ package dev.bobbin.coordinator.scheduler.task;
 
 import dev.bobbin.control.AttemptProgress;
 import dev.bobbin.control.AttemptStatistics;
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.coordinator.api.AttemptStatus;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
@@ -55,13 +56,23 @@ final class AttemptRun {
         }
     }
 
+    /**
+     * What it counts for on its worker.
+     *
+     * @param longRunningCount those of them in long slots that keep a thread busy and are not about to end
+     */
+    record Slots(SlotClass slotClass, int count, int longRunningCount) {}
+
     private final AttemptId id;
     private final TaskRun task;
     private final RemoteWorker worker;
     private final Assignment assignment;
     private final long assignmentMillis;
     private final List<AttemptProgress> progressSamples = new ArrayList<>(0);
-    private SlotClass slotClass;
+    private Slots slots;
+    private boolean droppedUnstarted;
+    private boolean abandonedRunning;
+    private long lastShorteningMillis = Long.MIN_VALUE;
     private Phase phase = Phase.QUEUED;
     private long startMillis;
 
@@ -79,6 +90,7 @@ final class AttemptRun {
     AttemptRun(
             AttemptId id,
             TaskRun task,
+            int morselCount,
             RemoteWorker worker,
             SlotClass slotClass,
             Assignment assignment,
@@ -86,13 +98,13 @@ final class AttemptRun {
         this.id = id;
         this.task = task;
         this.worker = worker;
-        this.slotClass = slotClass;
+        this.slots = new Slots(slotClass, 0, 0);
         this.assignment = assignment;
         this.assignmentMillis = context.getMillis();
         this.startMillis = context.getMillis();
         this.startEpochMillis = context.getEpochMillis();
         this.lastProgressMillis = startMillis;
-        this.progress = new AttemptProgress(id, false, 0, 0, 0, 0);
+        this.progress = AttemptProgress.createQueued(id, morselCount);
     }
 
     AttemptId getId() {
@@ -124,11 +136,46 @@ final class AttemptRun {
     }
 
     SlotClass getSlotClass() {
-        return slotClass;
+        return slots.slotClass();
     }
 
-    void setSlotClass(SlotClass newSlotClass) {
-        slotClass = newSlotClass;
+    Slots getSlots() {
+        return slots;
+    }
+
+    void setSlots(Slots newSlots) {
+        slots = newSlots;
+    }
+
+    int getMorselCount() {
+        return progress.morselCount();
+    }
+
+    /** Returns the number of threads that it can still use at one time. */
+    int getWidth() {
+        return Math.clamp(
+                (long) getMorselCount() - progress.finishedMorselCount(),
+                1,
+                worker.getInfo().threadCount());
+    }
+
+    /** Returns whether other workers could take some of its morsels. */
+    boolean canShorten(boolean abandonsRunning) {
+        return hasStarted()
+                && !(abandonsRunning ? abandonedRunning : droppedUnstarted)
+                && task.isDivisible()
+                && task.getAttempts().size() == 1
+                && !task.isDuplicated()
+                && Math.max(1, abandonsRunning ? progress.finishedMorselCount() : progress.startedMorselCount())
+                        < getMorselCount();
+    }
+
+    /** A later report has the new morsel count. */
+    void shorten(boolean abandonsRunning, LeaderContext context) {
+        droppedUnstarted = true;
+        abandonedRunning |= abandonsRunning;
+        lastShorteningMillis = context.getMillis();
+        worker.send(new WorkerControlMessage.ShortenAttempt(context.getTerm(), id, abandonsRunning));
     }
 
     boolean hasStarted() {
@@ -168,6 +215,11 @@ final class AttemptRun {
         phase = phase.checkTransition(Phase.RUNNING, id);
     }
 
+    /** Returns when it started or was last shortened. */
+    long getLastChangeMillis() {
+        return Math.max(startMillis, lastShorteningMillis);
+    }
+
     /** Returns the time of the assignment until the attempt starts, and of its start from then on. */
     long getStartMillis() {
         return startMillis;
@@ -178,9 +230,11 @@ final class AttemptRun {
         return lastProgressMillis;
     }
 
-    /** A queued attempt counts as active while any attempt on its worker makes progress. */
+    /** An attempt whose next morsel is queued counts as active while any attempt on its worker makes progress. */
     long getLastActivityMillis() {
-        return hasStarted() ? lastProgressMillis : Math.max(lastProgressMillis, worker.getLastProgressMillis());
+        boolean isQueued = progress.startedMorselCount() == progress.finishedMorselCount()
+                && progress.startedMorselCount() < getMorselCount();
+        return !isQueued ? lastProgressMillis : Math.max(lastProgressMillis, worker.getLastProgressMillis());
     }
 
     /** Returns the worker's last report. */
@@ -196,16 +250,16 @@ final class AttemptRun {
     /** Extrapolates the attempt's own progress, or else uses the stage's mean. It is infinite if neither is known. */
     double estimateRemainingMillis() {
         if (progress.fraction() > 0) {
-            return progress.elapsedMillis() * (1 - progress.fraction()) / progress.fraction();
+            return progress.slotMillis() * (1 - progress.fraction()) / progress.fraction() / getWidth();
         }
         StageTotals totals = getStage().getState().getTotals();
-        return totals.completedTaskCount() == 0
+        return totals.completedMorselCount() == 0
                 ? Double.POSITIVE_INFINITY
-                : (double) totals.savedElapsedMillis() / totals.completedTaskCount();
+                : (double) totals.savedSlotMillis() / totals.completedMorselCount() * getMorselCount() / getWidth();
     }
 
     long getUnblockedMillis() {
-        return progress.elapsedMillis() - progress.blockedMillis();
+        return progress.slotMillis() - progress.blockedMillis();
     }
 
     /** Returns the CPU time that it got for each unit of unblocked time between the last two reports. */
@@ -214,20 +268,25 @@ final class AttemptRun {
     }
 
     void recordProgress(AttemptProgress reported, LeaderContext context) {
+        if (reported.morselCount() > getMorselCount()) {
+            // A repeated report from before it was shortened.
+            return;
+        }
+
         long nowMillis = context.getMillis();
         if (!hasStarted() || reported.fraction() > progress.fraction() || reported.cpuMillis() > progress.cpuMillis()) {
             worker.recordProgress(nowMillis);
             lastProgressMillis = nowMillis;
         }
-        if (reported.started() && !hasStarted()) {
+        if (reported.hasStarted() && !hasStarted()) {
             startEpochMillis = context.getEpochMillis() - reported.elapsedMillis();
             startMillis = nowMillis - reported.elapsedMillis();
             phase = phase.checkTransition(Phase.RUNNING, id);
         }
         long cpuDeltaMillis = reported.cpuMillis() - progress.cpuMillis();
         recentCpuShare = (double) cpuDeltaMillis
-                / Math.max(1, reported.elapsedMillis() - reported.blockedMillis() - getUnblockedMillis());
-        addRunningFraction(reported.fraction() - progress.fraction());
+                / Math.max(1, reported.slotMillis() - reported.blockedMillis() - getUnblockedMillis());
+        addRunningFraction(reported.fraction() * reported.morselCount() - progress.fraction() * getMorselCount());
         progress = reported;
         if (ProgressCurve.getPointIndex(reported)
                 > (progressSamples.isEmpty() ? -1 : ProgressCurve.getPointIndex(progressSamples.getLast()))) {
@@ -239,7 +298,7 @@ final class AttemptRun {
     void end() {
         phase = phase.checkTransition(hasStarted() ? Phase.ENDED : Phase.WITHDRAWN, id);
         getStage().addRunningCpuMillis(-progress.cpuMillis());
-        addRunningFraction(-progress.fraction());
+        addRunningFraction(-progress.fraction() * getMorselCount());
         setWrittenBytes(0);
         getStage().getQuery().addRefusedAttempts(wasRefused ? -1 : 0);
     }
@@ -253,9 +312,13 @@ final class AttemptRun {
 
     /** Returns the last reported resource usage of an attempt that has not reported a result. */
     AttemptStatistics estimateStatistics(long nowMillis) {
-        return new AttemptStatistics(nowMillis - startMillis, progress.cpuMillis(), 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+        return AttemptStatistics.ofTimes(
+                nowMillis - startMillis,
+                (long) ((nowMillis - startMillis) * progress.getMeanWidth()),
+                progress.cpuMillis());
     }
 
+    /** The summary has the range of its task, so that the log never divides a task that another attempt runs. */
     AttemptSummary createSummary(
             AttemptState state,
             long epochMillis,
@@ -264,6 +327,7 @@ final class AttemptRun {
             @Nullable Failure failure) {
         return new AttemptSummary(
                 id,
+                task.getMorselCount(),
                 worker.getId(),
                 state,
                 assignment.speculative(),
@@ -278,6 +342,7 @@ final class AttemptRun {
     AttemptStatus createStatus() {
         return new AttemptStatus(
                 id,
+                getMorselCount(),
                 worker.getId(),
                 hasStarted() ? AttemptState.RUNNING : AttemptState.QUEUED,
                 assignment.speculative(),

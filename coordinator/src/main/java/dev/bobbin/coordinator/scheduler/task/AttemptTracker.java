@@ -1,5 +1,7 @@
 package dev.bobbin.coordinator.scheduler.task;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -95,6 +97,13 @@ final class AttemptTracker {
             return;
         }
         registry.removeAttempt(attempt);
+        TaskRun task = attempt.getTask();
+        checkState(
+                result.morselCount() <= task.getMorselCount(),
+                "Attempt %s has %s morsels, more than its task",
+                attempt.getId(),
+                result.morselCount());
+        task.getStage().trimTask(task, result.morselCount());
         switch (result) {
             case AttemptSucceeded succeeded -> recordSuccess(attempt, succeeded);
             case AttemptFailed failed -> recordFailure(attempt, failed);
@@ -217,7 +226,9 @@ final class AttemptTracker {
                 ConnectorErrorCode.FILE_CHANGED,
                 "File %s changed on worker %s during the query"
                         .formatted(replaced.location(), attempt.getWorker().getId()));
-        recordFailure(attempt, new AttemptFailed(result.attemptId(), failure, null, result.statistics()));
+        recordFailure(
+                attempt,
+                new AttemptFailed(result.attemptId(), result.morselCount(), failure, null, result.statistics()));
     }
 
     private void proposeCommit(AttemptRun attempt, AttemptSucceeded result) {
@@ -226,6 +237,15 @@ final class AttemptTracker {
         TaskRun task = attempt.getTask();
         StageRun stage = task.getStage();
         QueryRun run = stage.getQuery();
+        if (result.morselCount() < task.getMorselCount()) {
+            // A duplicate started while this attempt was being shortened.
+            cancelLosers(task, statistics.elapsedMillis());
+            stage.trimTask(task, result.morselCount());
+            checkState(
+                    result.morselCount() == task.getMorselCount(),
+                    "Attempt %s has saved only a part of a task that cannot be divided",
+                    attempt.getId());
+        }
         boolean stageComplete = stage.isCompleteWith(task);
         if (stageComplete
                 && !quotas.checkStageEnd(run, stage.getState(), stage.getProposedBytes(), output.sizeBytes())) {
@@ -314,7 +334,8 @@ final class AttemptTracker {
 
     private void cancelLosers(TaskRun task, long winnerMillis) {
         for (AttemptRun loser : List.copyOf(task.getAttempts())) {
-            if (loser.getProgress().blockedMillis() > Math.max(winnerMillis, MIN_SLOW_BLOCKED_MILLIS)) {
+            if (loser.getProgress().blockedMillis() / loser.getProgress().getMeanWidth()
+                    > Math.max(winnerMillis, MIN_SLOW_BLOCKED_MILLIS)) {
                 loser.getWorker().recordBlockedAttempt();
             }
             cancelAttempt(loser);

@@ -139,6 +139,9 @@ final class DescriptorSender {
                 columns,
                 Maps.toMap(
                         inputs.keySet(),
-                        stageId -> copiesByStageId.apply(stageId).getCopies(stage.getTaskCount()))));
+                        stageId -> copiesByStageId
+                                .apply(stageId)
+                                .getCopies(Math.clamp(
+                                        context.getState().getKnownWorkers().size(), 1, stage.getMorselCount())))));
     }
 }

@@ -7,7 +7,7 @@ import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
 
 /** Predicts when the attempts of one stage end, from the winners that this leader has seen. It also rates their workers' speed. */
 final class FinishPredictor {
-    /** The part of the mean task's time that a smaller input does not reduce. */
+    /** The part of the mean morsel's time that a smaller input does not reduce. */
     private static final double FIXED_TIME_FRACTION = 0.1;
 
     /** The time of a shorter task depends more on latencies than on its machine. */
@@ -20,48 +20,58 @@ final class FinishPredictor {
     private static final double PREDICTION_ERROR_FRACTION = 0.25;
 
     private final ProgressCurve curve = new ProgressCurve();
-    private int winnerCount;
+    private int winnerMorselCount;
     private double winnerInputBytes;
-    private double winnerElapsedMillis;
+    private double winnerSlotMillis;
 
     /** The sum of the winners' times for computing and syncing. */
     private double winnerUncontendedMillis;
 
-    /** The sum of the winners' times, each divided by the {@link RemoteWorker#getTimeFactor} of its worker. */
+    /** The sum of the winners' slot times, each divided by the {@link RemoteWorker#getTimeFactor} of its worker. */
     private double winnerMillis;
 
     void recordWinner(AttemptRun attempt, AttemptStatistics statistics) {
-        long elapsedMillis = statistics.elapsedMillis();
         RemoteWorker worker = attempt.getWorker();
-        if (hasWinner() && estimateTaskMillis(attempt.getTask()) >= MIN_RATED_TASK_MILLIS) {
-            worker.recordTimeFactor(elapsedMillis / estimateTaskMillis(attempt.getTask()));
+        TaskRun task = attempt.getTask();
+        if (hasWinner() && estimateTaskMillis(task, worker) >= MIN_RATED_TASK_MILLIS) {
+            worker.recordTimeFactor(statistics.slotMillis() / estimateSlotMillis(task));
         }
-        curve.addWinner(attempt.getProgressSamples(), elapsedMillis);
-        winnerCount++;
-        winnerElapsedMillis += elapsedMillis;
+        curve.addWinner(attempt.getProgressSamples(), statistics.elapsedMillis());
+        winnerMorselCount += task.getMorselCount();
+        winnerSlotMillis += statistics.slotMillis();
         winnerUncontendedMillis += statistics.cpuMillis() + statistics.syncMillis();
-        winnerInputBytes += attempt.getTask().getInputSizeBytes();
-        winnerMillis += elapsedMillis / worker.getTimeFactor();
+        winnerInputBytes += task.getInputSizeBytes();
+        winnerMillis += statistics.slotMillis() / worker.getTimeFactor();
     }
 
     boolean hasWinner() {
-        return winnerCount > 0;
+        return winnerMorselCount > 0;
     }
 
-    /** Returns the time of {@code task} on a worker whose time factor is 1. Requires a winner. */
-    double estimateTaskMillis(TaskRun task) {
-        double sizeRatio = (task.getInputSizeBytes() + 1.0) / (winnerInputBytes / winnerCount + 1);
-        return winnerMillis
-                / winnerCount
-                * Math.max(sizeRatio, FIXED_TIME_FRACTION + (1 - FIXED_TIME_FRACTION) * sizeRatio);
+    /** Returns the time of a morsel on a worker whose time factor is 1. Requires a winner. */
+    double getMeanMorselMillis() {
+        return Math.max(1, winnerMillis / winnerMorselCount);
     }
 
-    /** Returns the time of {@code task} on {@code worker} beside {@code otherAttemptCount} attempts. The winners mostly ran on full workers. */
-    double estimateTaskMillis(TaskRun task, RemoteWorker worker, int otherAttemptCount) {
+    private double estimateSlotMillis(TaskRun task) {
+        double sizeRatio = (task.getInputSizeBytes() + 1.0) / (winnerInputBytes / winnerMorselCount + 1);
+        return getMeanMorselMillis()
+                * Math.max(
+                        sizeRatio, FIXED_TIME_FRACTION * task.getMorselCount() + (1 - FIXED_TIME_FRACTION) * sizeRatio);
+    }
+
+    /** Returns the time of {@code task} on the threads of {@code worker}, if its time factor were 1. */
+    private double estimateTaskMillis(TaskRun task, RemoteWorker worker) {
+        return estimateSlotMillis(task)
+                / Math.min(task.getMorselCount(), worker.getInfo().threadCount());
+    }
+
+    /** Returns the time of {@code task} on {@code worker} beside {@code usedSlotCount} morsels. The winners mostly ran on full workers. */
+    double estimateTaskMillis(TaskRun task, RemoteWorker worker, int usedSlotCount) {
         double uncontendedFraction =
-                Math.clamp((winnerUncontendedMillis + 1) / (winnerElapsedMillis + 1), MIN_UNCONTENDED_FRACTION, 1);
-        double load = (double) otherAttemptCount / worker.getInfo().threadCount();
-        return estimateTaskMillis(task)
+                Math.clamp((winnerUncontendedMillis + 1) / (winnerSlotMillis + 1), MIN_UNCONTENDED_FRACTION, 1);
+        double load = (double) usedSlotCount / worker.getInfo().threadCount();
+        return estimateTaskMillis(task, worker)
                 * worker.getTimeFactor()
                 * (uncontendedFraction + (1 - uncontendedFraction) * load);
     }
@@ -77,7 +87,8 @@ final class FinishPredictor {
     private double estimateTotalMillis(AttemptRun attempt) {
         AttemptProgress report = attempt.getProgress();
         if (ProgressCurve.getPointIndex(report) < 0) {
-            return estimateTaskMillis(attempt.getTask()) * attempt.getWorker().getTimeFactor();
+            return estimateTaskMillis(attempt.getTask(), attempt.getWorker())
+                    * attempt.getWorker().getTimeFactor();
         }
         if (report.fraction() >= 1) {
             // Only the first report after the end of the input shows the attempt's rate.

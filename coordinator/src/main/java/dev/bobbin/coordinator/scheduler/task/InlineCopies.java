@@ -10,7 +10,7 @@ import java.util.TreeMap;
  */
 final class InlineCopies {
     private static final long MAX_STAGE_BYTES = 64 << 10;
-    /** Bounds the bytes that the leader sends for all tasks of one consumer stage. */
+    /** Bounds the bytes that the leader sends to all workers of one consumer stage. */
     private static final long MAX_SENT_BYTES = 1 << 20;
 
     private final SortedMap<Integer, InlineCopy> copiesByTaskIndex = new TreeMap<>();
@@ -25,9 +25,9 @@ final class InlineCopies {
         }
     }
 
-    /** Returns the copies for a stage of {@code consumerCount} tasks, by the index of their task. */
-    SortedMap<Integer, InlineCopy> getCopies(int consumerCount) {
-        return addedBytes <= Math.min(MAX_STAGE_BYTES, MAX_SENT_BYTES / consumerCount)
+    /** Returns the copies for a stage on {@code workerCount} workers, by the index of their task. */
+    SortedMap<Integer, InlineCopy> getCopies(int workerCount) {
+        return addedBytes <= Math.min(MAX_STAGE_BYTES, MAX_SENT_BYTES / workerCount)
                 ? copiesByTaskIndex
                 : new TreeMap<>();
     }

@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.scheduler.task;
 
+import com.google.common.collect.Comparators;
 import dev.bobbin.coordinator.state.StageState;
 import dev.bobbin.spool.SavedObject;
 import java.util.Comparator;
@@ -7,17 +8,22 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
- * A random sample of a query's unstarted tasks, which run before the others. The first tasks of a stage read adjacent input, so their
+ * A random sample of a query's unstarted morsels, each of which runs as a task before the others. The first morsels of a stage read adjacent input, so their
  * output says nothing certain about the rest.
  */
 final class OutputSample {
-    /** The other tasks keep their {@link TaskOrder}. */
-    private static final int MAX_TASK_COUNT = 256;
+    /** The other morsels keep their {@link TaskOrder}. */
+    private static final int MAX_MORSEL_COUNT = 256;
 
-    /** Sorting by an exponential {@code key} draws each next task with a probability that is proportional to its {@code weight}. */
-    private record Draw(TaskRun task, double weight, double key) {}
+    /** Sorting by an exponential {@code key} draws each next morsel with a probability that is proportional to its {@code weight}. */
+    private record Draw(StageRun stage, int morselIndex, double weight, double key) {
+        TaskRun getTask() {
+            return stage.getTask(morselIndex);
+        }
+    }
 
     private final List<Draw> draws;
     private final double totalWeight;
@@ -29,20 +35,23 @@ final class OutputSample {
      */
     OutputSample(List<TaskRun> unstartedTasks, List<TaskRun> otherTasks, RandomGenerator random) {
         this.otherTasks = otherTasks;
-        totalWeight = unstartedTasks.stream()
-                .mapToDouble(OutputSample::estimateOutputBytes)
-                .sum();
-        draws = unstartedTasks.stream()
-                .map(task ->
-                        new Draw(task, estimateOutputBytes(task), random.nextExponential() / estimateOutputBytes(task)))
-                .sorted(Comparator.comparingDouble(Draw::key))
-                .limit(MAX_TASK_COUNT)
+        List<Draw> candidates = unstartedTasks.stream()
+                .flatMap(task -> IntStream.range(task.getIndex(), task.getEnd()).mapToObj(index -> {
+                    double weight = estimateOutputBytes(task.getStage().getState(), index);
+                    return new Draw(task.getStage(), index, weight, random.nextExponential() / weight);
+                }))
                 .toList();
+        totalWeight = candidates.stream().mapToDouble(Draw::weight).sum();
+        draws = candidates.stream().collect(Comparators.least(MAX_MORSEL_COUNT, Comparator.comparingDouble(Draw::key)));
+        for (Draw draw : draws) {
+            draw.stage().divideAt(draw.morselIndex());
+            draw.stage().divideAt(draw.morselIndex() + 1);
+        }
     }
 
     Optional<TaskRun> findNextTask() {
         return draws.stream()
-                .map(Draw::task)
+                .map(Draw::getTask)
                 .filter(task -> task.getStage().getQueue(TaskQueue.NEW).contains(task)
                         && task.getStage().isRunnable()
                         && task.needsAttempt())
@@ -59,7 +68,7 @@ final class OutputSample {
         SumHypothesis hypothesis = new SumHypothesis(limitBytes - otherBytes, totalWeight);
         for (Draw draw : draws) {
             // Skipping an unsaved task would favor those that end quickly.
-            SavedObject output = draw.task().getState().firstOutput();
+            SavedObject output = draw.getTask().getState().firstOutput();
             if (output == null || hypothesis.isRejected()) {
                 break;
             }
@@ -68,11 +77,10 @@ final class OutputSample {
         return hypothesis.isRejected();
     }
 
-    private static double estimateOutputBytes(TaskRun task) {
-        StageState stage = task.getStage().getState();
+    private static double estimateOutputBytes(StageState stage, int morselIndex) {
         return 1
                 + (double) stage.estimateOutputBytes()
-                        * (task.getInputSizeBytes() + 1)
-                        / (stage.getInputSizeBytes() + stage.getTaskCount());
+                        * (stage.sumInputSizesBytes(morselIndex, morselIndex + 1) + 1)
+                        / (stage.getInputSizeBytes() + stage.getMorselCount());
     }
 }

@@ -57,7 +57,7 @@ final class OversizeDetector {
         Map<Boolean, List<TaskRun>> tasksByIsNew = stages.stream()
                 .flatMap(stage -> stage.getTasks().stream())
                 .collect(Collectors.partitioningBy(
-                        task -> task.getStage().getQueue(TaskQueue.NEW).contains(task)));
+                        task -> task.getStage().getQueue(TaskQueue.NEW).contains(task) && task.isDivisible()));
         return new Suspect(
                 stages,
                 new OutputSample(

@@ -50,6 +50,6 @@ final class ShortTailMonitor {
         return stage.isRunnable()
                 && stage.getQueue(TaskQueue.NEW).isEmpty()
                 && attemptCount > 0
-                && attemptCount <= Math.ceilDiv(stage.getState().getTaskCount(), TAIL_DIVISOR);
+                && attemptCount <= Math.ceilDiv(stage.getTasks().size(), TAIL_DIVISOR);
     }
 }

@@ -10,8 +10,8 @@ import java.util.List;
 
 /** Decides which stages belong to short and to medium queries. A misclassification is corrected by the demotion of the stage. */
 final class SlotClassPolicy {
-    /** A stage is short if each task reads at most this many bytes, whatever its task count. */
-    private static final long MAX_TASK_INPUT_BYTES = 64L << 20;
+    /** A stage is short if each morsel reads at most this many bytes, whatever their number. */
+    private static final long MAX_MORSEL_INPUT_BYTES = 64L << 20;
 
     /** A stage is also short if each thread reads at most this many bytes, which takes about a second. */
     private static final long MAX_THREAD_INPUT_BYTES = 256L << 20;
@@ -79,12 +79,12 @@ final class SlotClassPolicy {
     }
 
     private boolean hasSmallInput(StageRun stage) {
-        return stage.getMaxTaskInputSizeBytes() <= MAX_TASK_INPUT_BYTES
+        return stage.getMaxMorselSizeBytes() <= MAX_MORSEL_INPUT_BYTES
                 || isThreadInputAtMost(stage, MAX_THREAD_INPUT_BYTES);
     }
 
     private boolean isThreadInputAtMost(StageRun stage, long maxBytes) {
-        return stage.getMaxTaskInputSizeBytes() <= maxBytes
+        return stage.getMaxMorselSizeBytes() <= maxBytes
                 && stage.getState().getInputSizeBytes() <= maxBytes * workers.getThreadCount();
     }
 }

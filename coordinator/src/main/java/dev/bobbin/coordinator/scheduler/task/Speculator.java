@@ -1,16 +1,19 @@
 package dev.bobbin.coordinator.scheduler.task;
 
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
 import dev.bobbin.coordinator.scheduler.worker.SlotClass;
 import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Duplicates or restarts each attempt that gets little CPU time, or is slow for its input size, so that skew is not mistaken
- * for a slow machine. Idle threads also duplicate the tasks that {@link StageTail} selects.
+ * Shortens, duplicates or restarts each attempt that gets little CPU time, or is slow for its input size, so that skew is not mistaken
+ * for a slow machine. Idle threads also take the morsels that others have not started, and then duplicate the tasks that {@link StageTail} selects.
  * {@code journal/stragglers.md} has what each rule gains.
  */
 final class Speculator {
@@ -60,7 +63,7 @@ final class Speculator {
                 .filter(TaskRun::isDuplicated)
                 .distinct()
                 .count();
-        long speculationLimit = Math.ceilDiv(stage.getState().getTaskCount(), SPECULATION_LIMIT_DIVISOR);
+        long speculationLimit = Math.ceilDiv(stage.getState().getMorselCount(), SPECULATION_LIMIT_DIVISOR);
         long minAgeMillis =
                 context.getSettings().speculationMinMillis() / (hasIdleThread(stage) ? IDLE_MIN_TIME_DIVISOR : 1);
         boolean sharedStall = isStalledOnManyWorkers(stage);
@@ -70,6 +73,14 @@ final class Speculator {
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         for (AttemptRun attempt : stragglers) {
             TaskRun task = attempt.getTask();
+            if (attempt.canShorten(true)) {
+                // While other tasks wait, a slow worker's running morsels delay nothing.
+                boolean abandonsRunning = stage.getQueue(TaskQueue.NEW).isEmpty()
+                        || !attempt.canShorten(false)
+                        || isStarved(attempt, stageSpeed);
+                attempt.shorten(abandonsRunning, context);
+                continue;
+            }
             // The limit counts tasks, so it does not apply to one whose speculative attempt straggles too.
             if (!task.canSpeculate()
                     || !stragglers.containsAll(task.getAttempts())
@@ -85,17 +96,42 @@ final class Speculator {
                 context.requestPass();
             }
         }
-        if (!sharedStall && speculativeCount < speculationLimit) {
+        if (!sharedStall && !redistributeMorsels(stage) && speculativeCount < speculationLimit) {
             duplicateLastTasks(stage, speculationLimit - speculativeCount, minAgeMillis);
         }
     }
 
+    /** Takes unstarted morsels for the idle threads from the attempts that would end last, and returns whether there were any. */
+    private boolean redistributeMorsels(StageRun stage) {
+        if (stage.countQueuedMorsels() > 0) {
+            return false;
+        }
+        List<AttemptRun> candidates = stage.getAttempts().stream()
+                .filter(attempt -> attempt.canShorten(false)
+                        && attempt.estimateRemainingMillis() >= WorkerControlMessage.HEARTBEAT_INTERVAL_MILLIS)
+                .sorted(Comparator.comparingDouble(AttemptRun::estimateRemainingMillis)
+                        .reversed())
+                .toList();
+        int idleCount = candidates.isEmpty()
+                ? 0
+                : workers.listIdleWorkers().stream()
+                        .mapToInt(worker -> worker.getInfo().threadCount() - worker.getUsedSlotCount())
+                        .sum();
+        int takenCount = 0;
+        for (int index = 0; index < candidates.size() && takenCount < idleCount; index++) {
+            AttemptRun attempt = candidates.get(index);
+            takenCount += attempt.getMorselCount() - attempt.getProgress().startedMorselCount();
+            attempt.shorten(false, context);
+        }
+        return takenCount > 0;
+    }
+
     private void duplicateLastTasks(StageRun stage, long maxCount, long minAgeMillis) {
-        if (stage.countQueuedTasks() > 0 || !stage.getPredictor().hasWinner()) {
+        if (stage.countQueuedMorsels() > 0 || !stage.getPredictor().hasWinner()) {
             return;
         }
         for (TaskRun task : StageTail.selectTasks(stage, workers.listIdleWorkers(), maxCount, context.getMillis())) {
-            if (context.getMillis() - task.getAttempts().getFirst().getStartMillis() >= minAgeMillis) {
+            if (context.getMillis() - task.getAttempts().getFirst().getLastChangeMillis() >= minAgeMillis) {
                 task.requestSpeculativeAttempt();
                 context.requestPass();
             }
@@ -104,7 +140,7 @@ final class Speculator {
 
     /** A short attempt preempts long ones, so for it a thread that runs a long one counts as idle. */
     private boolean hasIdleThread(StageRun stage) {
-        return stage.countQueuedTasks() == 0
+        return stage.countQueuedMorsels() == 0
                 && !workers.getActive().isEmpty()
                 && (workers.getActive().first().getLoad() < 1
                         || (stage.getAttempts().stream().allMatch(attempt -> attempt.getSlotClass() == SlotClass.SHORT)
@@ -127,14 +163,20 @@ final class Speculator {
 
     private boolean isStraggler(AttemptRun attempt, StageSpeed stageSpeed, long minAgeMillis) {
         long elapsedMillis = context.getMillis() - attempt.getStartMillis();
-        if (!attempt.hasStarted() || attempt.isAwaitingSpace() || elapsedMillis < minAgeMillis) {
+        if (!attempt.hasStarted()
+                || attempt.isAwaitingSpace()
+                || context.getMillis() - attempt.getLastChangeMillis() < minAgeMillis) {
             return false;
         }
         return isStalled(attempt)
                 || isBehindSlowLink(attempt)
                 || isStarved(attempt, stageSpeed)
                 || (stageSpeed.hasSavedTask()
-                        && isSlowForItsInput(attempt, elapsedMillis, stageSpeed.estimateTaskMillis(attempt)));
+                        && isSlowForItsInput(
+                                attempt,
+                                elapsedMillis,
+                                stageSpeed.estimateSlotMillis(attempt)
+                                        / attempt.getProgress().getMeanWidth()));
     }
 
     /** An attempt behind a slow link is duplicated once no new task waits, without first showing that it is slow itself. */
@@ -165,10 +207,10 @@ final class Speculator {
         }
         double minObservedMillis = Math.max(
                 context.getSettings().speculationMinMillis() / 2.0,
-                attempt.getStage().getState().getTaskCount() == 1
+                attempt.getStage().getState().getMorselCount() == 1
                         ? 0
                         : MIN_OBSERVED_FRACTION * stageSpeed.estimateMeanMillis(attempt));
-        return attempt.getUnblockedMillis() >= minObservedMillis
+        return attempt.getUnblockedMillis() / attempt.getProgress().getMeanWidth() >= minObservedMillis
                 && stageSpeed.estimateCpuDeficit(attempt) >= MIN_CPU_DEFICIT;
     }
 

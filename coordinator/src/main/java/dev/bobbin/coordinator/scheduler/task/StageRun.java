@@ -6,14 +6,18 @@ import dev.bobbin.coordinator.scheduler.worker.SlotClass;
 import dev.bobbin.coordinator.state.StageState;
 import dev.bobbin.spool.SavedObject;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -21,9 +25,10 @@ import java.util.stream.IntStream;
 final class StageRun {
     private final QueryRun query;
     private final StageState state;
-    private final List<TaskRun> tasks;
-    private final long maxTaskInputSizeBytes;
-    private final int workerCount;
+    /** By the index of their first morsel. They cover the morsels exactly once, and are only ever divided. */
+    private final NavigableMap<Integer, TaskRun> tasks = new TreeMap<>();
+
+    private final long maxMorselSizeBytes;
     private final DescriptorSender descriptors;
     private final CacheAffinity affinity;
     private final InlineCopies inlineCopies = new InlineCopies();
@@ -33,6 +38,8 @@ final class StageRun {
     private final Set<AttemptRun> attempts = new LinkedHashSet<>();
     private final Set<TaskRun> committingTasks = new LinkedHashSet<>();
     private final Set<SlotClass> demotedClasses = EnumSet.noneOf(SlotClass.class);
+    private int queuedMorselCount;
+    private int committingMorselCount;
     private boolean runnable;
     private long generationVersion = -1;
     private long runningCpuMillis;
@@ -43,18 +50,19 @@ final class StageRun {
     StageRun(LeaderContext context, QueryRun query, StageState state, IntFunction<StageRun> stagesById) {
         this.query = query;
         this.state = state;
-        this.tasks = IntStream.range(0, state.getTaskCount())
-                .mapToObj(index -> new TaskRun(this, index))
-                .toList();
-        this.maxTaskInputSizeBytes =
-                Arrays.stream(state.getPlan().taskInputSizesBytes()).max().orElse(0);
-        this.workerCount = context.getState().getKnownWorkers().size();
-        this.affinity = new CacheAffinity(state, tasks, workerCount);
+        this.maxMorselSizeBytes =
+                Arrays.stream(state.getPlan().morselSizesBytes()).max().orElse(0);
+        this.affinity =
+                new CacheAffinity(state, context.getState().getKnownWorkers().size());
         this.descriptors = new DescriptorSender(
                 context, query.getState(), state, stageId -> stagesById.apply(stageId).inlineCopies);
         for (TaskQueue queue : TaskQueue.values()) {
             queues.put(queue, new LinkedHashSet<>());
         }
+        TaskOrder order = new TaskOrder(state.getPlan().morselSizesBytes());
+        queues.put(TaskQueue.NEW, new TreeSet<>(order));
+        state.getTasks().forEach((index, _) -> tasks.put(index, new TaskRun(this, index, state.getTaskEnd(index))));
+        IntStream.concat(order.streamBoundaries(), affinity.streamBoundaries()).forEach(this::divideAt);
     }
 
     QueryRun getQuery() {
@@ -65,16 +73,43 @@ final class StageRun {
         return state;
     }
 
-    List<TaskRun> getTasks() {
-        return tasks;
+    Collection<TaskRun> getTasks() {
+        return Collections.unmodifiableCollection(tasks.values());
     }
 
-    TaskRun getTask(int taskIndex) {
-        return tasks.get(taskIndex);
+    /** Returns the task that contains the morsel. */
+    TaskRun getTask(int morselIndex) {
+        return Objects.requireNonNull(tasks.floorEntry(morselIndex)).getValue();
     }
 
-    long getMaxTaskInputSizeBytes() {
-        return maxTaskInputSizeBytes;
+    /** Starts a task at the morsel, if the task that contains it can run in parts. Both parts stay in its queue. */
+    void divideAt(int morselIndex) {
+        TaskRun task = getTask(morselIndex);
+        if (task.getIndex() < morselIndex && morselIndex < task.getEnd() && task.canRunInParts()) {
+            splitTask(task, morselIndex);
+        }
+    }
+
+    /** Takes from {@code task} the morsels that none of its attempts will save, apart from its first {@code minMorselCount}, and queues them. */
+    void trimTask(TaskRun task, int minMorselCount) {
+        int morselCount =
+                task.getAttempts().stream().mapToInt(AttemptRun::getMorselCount).reduce(minMorselCount, Math::max);
+        if (morselCount < task.getMorselCount() && task.isDivisible()) {
+            splitTask(task, task.getIndex() + morselCount);
+        }
+    }
+
+    /** Only the first part of an interrupted task uses a recovery slot. The others precede the new tasks in the ordinary slots. */
+    private void splitTask(TaskRun task, int morselIndex) {
+        boolean isNew = getQueue(TaskQueue.NEW).contains(task);
+        TaskRun rest = task.splitAt(morselIndex);
+        tasks.put(morselIndex, rest);
+        queuedMorselCount -= task.isQueued() ? rest.getMorselCount() : 0;
+        rest.enqueueIfNeeded(isNew ? TaskQueue.NEW : TaskQueue.REPEATED);
+    }
+
+    long getMaxMorselSizeBytes() {
+        return maxMorselSizeBytes;
     }
 
     CacheAffinity getAffinity() {
@@ -117,8 +152,7 @@ final class StageRun {
         generationVersion = state.getGenerationVersion();
         descriptors.expireLocations();
         if (runnable && (reopened || !wasRunnable)) {
-            TaskOrder.sortTasks(state.getPlan().taskInputSizesBytes(), workerCount).stream()
-                    .map(tasks::get)
+            tasks.values().stream()
                     .filter(task -> !task.isQueued() && task.needsAttempt())
                     .forEachOrdered(task -> task.enqueueIfNeeded(
                             task.getState().absentWinner() == null ? TaskQueue.NEW : TaskQueue.INTERRUPTED));
@@ -139,27 +173,28 @@ final class StageRun {
 
     /** Returns whether every task is saved or has a proposed commit. */
     boolean isComplete() {
-        return hasProposedCommits(state.getTaskCount() - state.getSavedTaskCount());
+        return lacksMorsels(0);
     }
 
     /** Returns whether a commit of {@code task}, which has none proposed, would make the stage complete. */
     boolean isCompleteWith(TaskRun task) {
-        return hasProposedCommits(state.getTaskCount()
-                - state.getSavedTaskCount()
-                - (task.getState().isSaved() ? 0 : 1));
+        return lacksMorsels(task.getState().isSaved() ? 0 : task.getMorselCount());
     }
 
-    private boolean hasProposedCommits(int unsavedCount) {
-        return committingTasks.size() >= unsavedCount
+    /** Returns whether the morsels that are neither saved nor in a proposed commit are exactly {@code morselCount}. */
+    private boolean lacksMorsels(int morselCount) {
+        int expectedCount = state.getMorselCount() - state.getSavedMorselCount() - morselCount;
+        return committingMorselCount >= expectedCount
                 && committingTasks.stream()
                                 .filter(task -> !task.getState().isSaved())
-                                .count()
-                        == unsavedCount;
+                                .mapToInt(TaskRun::getMorselCount)
+                                .sum()
+                        == expectedCount;
     }
 
     /** Returns the saved or proposed output of each task that has one. */
     List<SavedObject> getExpectedWinners() {
-        return tasks.stream()
+        return tasks.values().stream()
                 .flatMap(task -> task.findExpectedWinner().stream())
                 .toList();
     }
@@ -172,12 +207,8 @@ final class StageRun {
                 .sum();
     }
 
-    int countQueuedTasks() {
-        int count = 0;
-        for (Set<TaskRun> queue : queues.values()) {
-            count += queue.size();
-        }
-        return isRunnable() ? count : 0;
+    int countQueuedMorsels() {
+        return isRunnable() ? queuedMorselCount : 0;
     }
 
     Set<TaskRun> getQueue(TaskQueue queue) {
@@ -222,10 +253,12 @@ final class StageRun {
 
     void addToQueue(TaskRun task, TaskQueue queue) {
         Objects.requireNonNull(queues.get(queue)).add(task);
+        queuedMorselCount += task.getMorselCount();
     }
 
     void removeFromQueue(TaskRun task) {
         queues.values().forEach(queue -> queue.remove(task));
+        queuedMorselCount -= task.getMorselCount();
     }
 
     void addAttempt(AttemptRun attempt) {
@@ -238,9 +271,11 @@ final class StageRun {
 
     void addCommittingTask(TaskRun task) {
         committingTasks.add(task);
+        committingMorselCount += task.getMorselCount();
     }
 
     void removeCommittingTask(TaskRun task) {
         committingTasks.remove(task);
+        committingMorselCount -= task.getMorselCount();
     }
 }

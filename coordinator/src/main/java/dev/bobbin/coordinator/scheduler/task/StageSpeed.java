@@ -7,56 +7,57 @@ import dev.bobbin.coordinator.state.StageTotals;
  * saved are the fastest, and all others would appear slow in comparison. An attempt is compared with the others only.
  */
 final class StageSpeed {
-    /** The CPU share with which the only task of a stage is compared. */
+    /** The CPU share with which the only morsel of a stage is compared. */
     private static final double ASSUMED_CPU_SHARE = 0.6;
 
     /** Below this share, an attempt is waiting for something rather than computing slowly. */
     private static final double MIN_COMPUTING_CPU_SHARE = 0.02;
 
     private final StageTotals saved;
-    private final boolean singleTask;
-    private double elapsedMillis;
+    private final boolean singleMorsel;
+    private double slotMillis;
     private double cpuMillis;
-    private double completedTaskCount;
+    private double completedMorselCount;
 
     StageSpeed(StageRun stage) {
         saved = stage.getState().getTotals();
-        singleTask = stage.getState().getTaskCount() == 1;
-        elapsedMillis = (double) saved.savedElapsedMillis();
+        singleMorsel = stage.getState().getMorselCount() == 1;
+        slotMillis = (double) saved.savedSlotMillis();
 
-        cpuMillis = Math.min(elapsedMillis, (double) saved.cpuMillis());
-        completedTaskCount = saved.completedTaskCount();
+        cpuMillis = Math.min(slotMillis, (double) saved.cpuMillis());
+        completedMorselCount = saved.completedMorselCount();
         for (AttemptRun attempt : stage.getAttempts()) {
-            elapsedMillis += attempt.getProgress().elapsedMillis();
+            slotMillis += attempt.getProgress().slotMillis();
             cpuMillis += attempt.getProgress().cpuMillis();
-            completedTaskCount += attempt.getProgress().fraction();
+            completedMorselCount += attempt.getProgress().fraction() * attempt.getMorselCount();
         }
     }
 
     boolean hasSavedTask() {
-        return saved.completedTaskCount() > 0;
+        return saved.completedMorselCount() > 0;
     }
 
-    /** Returns the time of an average task, or infinity if no other attempt has made progress. */
+    /** Returns the time of an average morsel, or infinity if no other attempt has made progress. */
     double estimateMeanMillis(AttemptRun excluded) {
-        double taskCount = completedTaskCount - excluded.getProgress().fraction();
-        return taskCount <= 0
+        double morselCount = completedMorselCount - excluded.getProgress().fraction() * excluded.getMorselCount();
+        return morselCount <= 0
                 ? Double.POSITIVE_INFINITY
-                : (elapsedMillis - excluded.getProgress().elapsedMillis()) / taskCount;
+                : (slotMillis - excluded.getProgress().slotMillis()) / morselCount;
     }
 
-    /** Requires a saved task. Scales the mean time by input size, but never down, since part of a task's time is fixed. */
-    double estimateTaskMillis(AttemptRun attempt) {
-        double savedMeanMillis = (double) saved.savedElapsedMillis() / saved.completedTaskCount();
-        double meanInputBytes = Math.max(1.0, (double) saved.savedInputBytes() / saved.completedTaskCount());
-        double scaledMillis = savedMeanMillis * Math.max(1, attempt.getTask().getInputSizeBytes() / meanInputBytes);
-        return Math.max(scaledMillis, estimateMeanMillis(attempt));
+    /** Requires a saved task. Scales the mean slot time by input size, but never down, since part of a task's time is fixed. */
+    double estimateSlotMillis(AttemptRun attempt) {
+        double savedMeanMillis = (double) saved.savedSlotMillis() / saved.completedMorselCount();
+        double meanInputBytes = Math.max(1.0, (double) saved.savedInputBytes() / saved.completedMorselCount());
+        double scaledMillis = savedMeanMillis
+                * Math.max(attempt.getMorselCount(), attempt.getTask().getInputSizeBytes() / meanInputBytes);
+        return Math.max(scaledMillis, estimateMeanMillis(attempt) * attempt.getMorselCount());
     }
 
     /** Returns the ratio of the other attempts' CPU share to this attempt's. It does not depend on any input. */
     double estimateCpuDeficit(AttemptRun attempt) {
-        double otherMillis = elapsedMillis - attempt.getProgress().elapsedMillis();
-        double otherShare = singleTask && attempt.getRecentCpuShare() >= MIN_COMPUTING_CPU_SHARE
+        double otherMillis = slotMillis - attempt.getProgress().slotMillis();
+        double otherShare = singleMorsel && attempt.getRecentCpuShare() >= MIN_COMPUTING_CPU_SHARE
                 ? ASSUMED_CPU_SHARE
                 : (cpuMillis - attempt.getProgress().cpuMillis()) / Math.max(1, otherMillis);
         double ownShare =

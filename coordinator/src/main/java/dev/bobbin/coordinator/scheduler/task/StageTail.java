@@ -18,7 +18,7 @@ final class StageTail {
 
     private record Prediction(TaskRun task, double remainingMillis) {}
 
-    private record IdleThread(RemoteWorker worker, int otherAttemptCount) {}
+    private record IdleThread(RemoteWorker worker, int usedSlotCount) {}
 
     private StageTail() {}
 
@@ -32,10 +32,10 @@ final class StageTail {
         List<IdleThread> idleThreads = idleWorkers.stream()
                 .limit(maxCount)
                 .flatMap(worker -> IntStream.range(
-                                worker.getAttemptCount(), worker.getInfo().threadCount())
-                        .mapToObj(attemptCount -> new IdleThread(worker, attemptCount)))
+                                worker.getUsedSlotCount(), worker.getInfo().threadCount())
+                        .mapToObj(slotCount -> new IdleThread(worker, slotCount)))
                 .sorted(Comparator.comparingDouble(
-                        thread -> thread.worker().getLoadedTimeFactor(thread.otherAttemptCount())))
+                        thread -> thread.worker().getLoadedTimeFactor(thread.usedSlotCount())))
                 .limit(maxCount)
                 .toList();
         List<Prediction> predictions = stage.getAttempts().stream()
@@ -53,7 +53,7 @@ final class StageTail {
             Prediction prediction = predictions.get(index);
             IdleThread thread = idleThreads.get(index);
             double duplicateMillis =
-                    predictor.estimateTaskMillis(prediction.task(), thread.worker(), thread.otherAttemptCount());
+                    predictor.estimateTaskMillis(prediction.task(), thread.worker(), thread.usedSlotCount());
             if (prediction.remainingMillis() - duplicateMillis
                     < Math.max(MIN_SAVING_MILLIS, MIN_SAVING_FRACTION * duplicateMillis)) {
                 break;

@@ -43,7 +43,7 @@ final class TaskDispatcher {
     private final SpoolManager spool;
     private final RetryRateLimiter retryLimiter;
     private final RetryPlacement retryPlacement;
-    private final LastWavePlacement lastWavePlacement;
+    private final TaskSizer sizer;
     private final OversizeDetector oversizeDetector;
     private final SlotClassPolicy policy;
     private final MemoryIsolation memoryIsolation;
@@ -66,7 +66,7 @@ final class TaskDispatcher {
         this.oversizeDetector = oversizeDetector;
         this.descriptorPacer = new DescriptorPacer(context);
         this.retryPlacement = new RetryPlacement(context, workers, retryLimiter);
-        this.lastWavePlacement = new LastWavePlacement(registry, workers);
+        this.sizer = new TaskSizer(context, workers);
         this.policy = new SlotClassPolicy(context, registry, workers);
         this.memoryIsolation = new MemoryIsolation(context, workers, registry, policy);
     }
@@ -110,7 +110,7 @@ final class TaskDispatcher {
 
     private boolean canUseFreeSlot(StageRun stage) {
         return stage.isRunnable()
-                && stage.countQueuedTasks() > 0
+                && stage.countQueuedMorsels() > 0
                 && (workers.hasFreeSlot(policy.selectSlotClass(stage))
                         || !stage.getQueue(TaskQueue.INTERRUPTED).isEmpty());
     }
@@ -194,12 +194,7 @@ final class TaskDispatcher {
     private boolean dispatchQueuedTask(TaskRun task, TaskQueue queue) {
         return (queue == TaskQueue.INTERRUPTED && dispatchToRecoverySlot(task))
                 || (task.isDuplicated() && dispatchToFastestIdleWorker(task))
-                || dispatchToSlot(
-                        task,
-                        policy.selectSlotClass(task.getStage()),
-                        queue == TaskQueue.NEW
-                                ? selectWorkers(task).and(lastWavePlacement.selectWorkers(task))
-                                : selectWorkers(task));
+                || dispatchToSlot(task, policy.selectSlotClass(task.getStage()), selectWorkers(task));
     }
 
     private boolean dispatchToFastestIdleWorker(TaskRun task) {
@@ -214,7 +209,6 @@ final class TaskDispatcher {
         Optional<RemoteWorker> worker =
                 task.getStage().getAffinity().findFreeWorker(task, workers, slotClass, acceptable);
         if (worker.isPresent()) {
-            task.dequeue();
             startAttempt(task, worker.get(), slotClass, !task.getAttempts().isEmpty());
         }
         return worker.isPresent();
@@ -247,9 +241,14 @@ final class TaskDispatcher {
 
     private Predicate<RemoteWorker> selectWorkers(TaskRun task) {
         Predicate<RemoteWorker> acceptable = memoryIsolation.restrictWorkers(task, retryPlacement.selectWorkers(task));
-        long commandBytes = (long) task.getEncodedInputs().length
-                + task.getStage().getState().getPlan().fragment().length;
+        long commandBytes =
+                sumSizesBytes(task.canRunInParts() ? task.getEncodedInputs().subList(0, 1) : task.getEncodedInputs())
+                        + task.getStage().getState().getPlan().fragment().length;
         return commandBytes <= LARGE_COMMAND_BYTES ? acceptable : acceptable.and(this::canTakeLargeCommand);
+    }
+
+    private static long sumSizesBytes(List<byte[]> encodedInputs) {
+        return encodedInputs.stream().mapToLong(inputs -> inputs.length).sum();
     }
 
     private boolean canTakeLargeCommand(RemoteWorker worker) {
@@ -261,14 +260,19 @@ final class TaskDispatcher {
     }
 
     private void startAttempt(TaskRun task, RemoteWorker worker, SlotClass slotClass, boolean speculative) {
+        if (task.canRunInParts()) {
+            task.getStage().divideAt(sizer.chooseEnd(task, worker, slotClass));
+        }
+        task.dequeue();
         AttemptId attemptId = task.createAttemptId(context.getTerm());
-        byte[] inputs = task.getEncodedInputs();
+        List<byte[]> inputs = task.getEncodedInputs();
         List<SpoolEndpoint> spoolNodes = spool.selectWriteNodes(worker.getInfo().host());
         registry.addWorker(task.getStage().getQuery(), worker);
         long descriptorBytes = task.getStage().getDescriptors().updateWorker(worker);
         AttemptRun.Assignment assignment =
-                new AttemptRun.Assignment(spoolNodes, descriptorBytes + inputs.length, speculative);
-        AttemptRun attempt = new AttemptRun(attemptId, task, worker, slotClass, assignment, context);
+                new AttemptRun.Assignment(spoolNodes, descriptorBytes + sumSizesBytes(inputs), speculative);
+        AttemptRun attempt =
+                new AttemptRun(attemptId, task, task.getMorselCount(), worker, slotClass, assignment, context);
         registry.addAttempt(attempt);
         descriptorPacer.recordDescriptor(attempt, descriptorBytes);
         worker.send(new WorkerControlMessage.StartAttempt(
@@ -311,6 +315,8 @@ final class TaskDispatcher {
             for (AttemptRun attempt : registry.listAttempts(busy).reversed()) {
                 StageRun stage = attempt.getStage();
                 if (!attempt.hasStarted()
+                        && busy.getUsedSlotCount() - attempt.getSlots().count()
+                                >= busy.getInfo().threadCount()
                         && stage.isRunnable()
                         && !stage.getQuery().isWaiting()
                         // The placement alone would accept it if the busy worker is the only alternative.

@@ -11,6 +11,6 @@ enum TaskQueue {
     DISPLACED,
     /** The task awaits a retry or a speculative attempt. */
     REPEATED,
-    /** The task awaits its first attempt. The largest is first. */
+    /** The task awaits its first attempt. The order is a {@link TaskOrder}. */
     NEW
 }

@@ -14,7 +14,6 @@ import dev.bobbin.core.id.TaskId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,9 +42,6 @@ final class TaskRegistry {
 
     private final Map<RemoteWorker, Map<AttemptId, AttemptRun>> attemptsByWorker = new HashMap<>();
 
-    /** The attempts in long slots that keep a thread busy and are not about to end. */
-    private final Set<AttemptRun> longRunningAttempts = new HashSet<>();
-
     TaskRegistry(LiveQueries queries, WorkerPool workers) {
         this.queries = queries;
         this.workers = workers;
@@ -69,6 +65,7 @@ final class TaskRegistry {
         return workersByQuery.removeAll(run);
     }
 
+    /** Returns the task that contains the first morsel of {@code taskId}. */
     Optional<TaskRun> findTask(TaskId taskId) {
         return queries.findOwner(taskId.queryId())
                 .filter(run -> run.getState().findTask(taskId).isPresent()
@@ -76,10 +73,10 @@ final class TaskRegistry {
                 .map(run -> getStages(run).get(taskId.stageId()).getTask(taskId.taskIndex()));
     }
 
-    int countQueuedTasks(QueryRun run) {
+    int countQueuedMorsels(QueryRun run) {
         int count = 0;
         for (StageRun stage : getStages(run)) {
-            count += stage.isRunnable() ? stage.countQueuedTasks() : 0;
+            count += stage.countQueuedMorsels();
         }
         return count;
     }
@@ -106,35 +103,31 @@ final class TaskRegistry {
     void addAttempt(AttemptRun attempt) {
         RemoteWorker worker = attempt.getWorker();
         attemptsByWorker.computeIfAbsent(worker, _ -> new LinkedHashMap<>()).put(attempt.getId(), attempt);
-        workers.acquireSlot(worker, attempt.getSlotClass());
-        queries.addAttempt(
-                attempt.getStage().getQuery(),
-                worker.getInfo().taskMemoryBytes(),
-                attempt.getSlotClass() == SlotClass.SHORT);
+        workers.addAttempt(worker);
+        queries.addAttempt(attempt.getStage().getQuery(), attempt.getSlotClass() == SlotClass.SHORT);
         attempt.getTask().addAttempt(attempt);
-        updateRemainingTime(attempt);
+        updateSlots(attempt, attempt.getSlotClass());
     }
 
-    /** Called when the attempt's progress has changed. */
-    void updateRemainingTime(AttemptRun attempt) {
-        setLongRunning(
-                attempt,
-                attempt.getSlotClass() == SlotClass.LONG
-                        && attempt.estimateRemainingMillis() >= MIN_LONG_RUNNING_MILLIS
-                        && attempt.getProgress().blockedMillis()
-                                <= MAX_BLOCKED_FRACTION * attempt.getProgress().elapsedMillis());
+    /** Called when the attempt's progress or class has changed. */
+    void updateSlots(AttemptRun attempt, SlotClass slotClass) {
+        boolean isLongRunning = slotClass == SlotClass.LONG
+                && attempt.estimateRemainingMillis() >= MIN_LONG_RUNNING_MILLIS
+                && attempt.getProgress().blockedMillis()
+                        <= MAX_BLOCKED_FRACTION * attempt.getProgress().slotMillis();
+        setSlots(attempt, new AttemptRun.Slots(slotClass, attempt.getWidth(), isLongRunning ? attempt.getWidth() : 0));
     }
 
     void removeAttempt(AttemptRun attempt) {
         RemoteWorker worker = attempt.getWorker();
         attempt.end();
-        setLongRunning(attempt, false);
+        setSlots(attempt, new AttemptRun.Slots(attempt.getSlotClass(), 0, 0));
         attemptsByWorker.computeIfPresent(worker, (_, attempts) -> {
             attempts.remove(attempt.getId());
             return attempts.isEmpty() ? null : attempts;
         });
-        workers.releaseSlot(worker, attempt.getSlotClass());
-        queries.removeAttempt(attempt.getStage().getQuery(), worker.getInfo().taskMemoryBytes());
+        workers.removeAttempt(worker);
+        queries.removeAttempt(attempt.getStage().getQuery());
         attempt.getTask().removeAttempt(attempt);
     }
 
@@ -142,7 +135,7 @@ final class TaskRegistry {
      * Moves the stage's attempts of {@code slotClass} to long slots, as each worker does when one of its own has run for too long.
      *
      * @return the attempts for the caller to cancel: those that have not started, and those whose worker already runs two long
-     *     attempts for each thread. It has no memory for more, so they would keep its slots of that class.
+     *     morsels for each thread. It has no memory for more, so they would keep its slots of that class.
      */
     List<AttemptRun> demoteStage(StageRun stage, SlotClass slotClass) {
         stage.markDemotedFrom(slotClass);
@@ -153,26 +146,38 @@ final class TaskRegistry {
                 continue;
             }
             if (!attempt.hasStarted()
-                    || countStartedLongAttempts(worker) >= 2L * worker.getInfo().threadCount()) {
+                    || countStartedLongSlots(worker) >= 2L * worker.getInfo().threadCount()) {
                 excess.add(attempt);
             } else {
-                workers.releaseSlot(worker, slotClass);
-                attempt.setSlotClass(SlotClass.LONG);
-                workers.acquireSlot(worker, SlotClass.LONG);
+                updateSlots(attempt, SlotClass.LONG);
             }
         }
         return excess;
     }
 
-    private long countStartedLongAttempts(RemoteWorker worker) {
+    private long countStartedLongSlots(RemoteWorker worker) {
         return listAttempts(worker).stream()
                 .filter(attempt -> attempt.hasStarted() && attempt.getSlotClass() == SlotClass.LONG)
-                .count();
+                .mapToInt(attempt -> attempt.getSlots().count())
+                .sum();
     }
 
-    private void setLongRunning(AttemptRun attempt, boolean longRunning) {
-        if (longRunning ? longRunningAttempts.add(attempt) : longRunningAttempts.remove(attempt)) {
-            workers.addLongRunningAttempts(attempt.getWorker(), longRunning ? 1 : -1);
+    private void setSlots(AttemptRun attempt, AttemptRun.Slots slots) {
+        AttemptRun.Slots previous = attempt.getSlots();
+        RemoteWorker worker = attempt.getWorker();
+        if (slots.slotClass() != previous.slotClass()) {
+            workers.addSlots(worker, previous.slotClass(), -previous.count(), -previous.longRunningCount());
+            workers.addSlots(worker, slots.slotClass(), slots.count(), slots.longRunningCount());
+        } else if (!slots.equals(previous)) {
+            workers.addSlots(
+                    worker,
+                    slots.slotClass(),
+                    slots.count() - previous.count(),
+                    slots.longRunningCount() - previous.longRunningCount());
         }
+        attempt.getStage()
+                .getQuery()
+                .addSlots(slots.count() - previous.count(), worker.getInfo().taskMemoryBytes());
+        attempt.setSlots(slots);
     }
 }

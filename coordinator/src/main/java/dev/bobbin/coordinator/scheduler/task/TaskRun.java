@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.scheduler.task;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.bobbin.coordinator.scheduler.term.OutageTimer;
@@ -16,7 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's unreplicated state of a task. */
+/** The leader's unreplicated state of a range of morsels. Each lies within one {@link Task}, which the log divides later. */
 final class TaskRun {
     /** What the task's next attempt waits for. In each phase the task may have live attempts. */
     private enum Phase implements StateMachine<Phase> {
@@ -57,6 +58,7 @@ final class TaskRun {
     /** The workers that reported a failure, which counts toward their quarantine if the task succeeds elsewhere. */
     private final List<String> failedWorkerIds = new ArrayList<>(0);
 
+    private int end;
     private Phase phase = Phase.IDLE;
     private @Nullable SavedObject proposedOutput;
     private @Nullable OutageTimer inputOutageTimer;
@@ -70,9 +72,50 @@ final class TaskRun {
 
     private int nextAttemptNumber;
 
-    TaskRun(StageRun stage, int index) {
+    TaskRun(StageRun stage, int index, int end) {
+        checkArgument(index < end, "The range of morsels [%s, %s) is empty", index, end);
         this.stage = stage;
         this.index = index;
+        this.end = end;
+    }
+
+    /** Returns the index of its first morsel. */
+    int getIndex() {
+        return index;
+    }
+
+    int getEnd() {
+        return end;
+    }
+
+    int getMorselCount() {
+        return end - index;
+    }
+
+    /** Returns whether the log allows it to be divided, and it is not being saved as a whole. */
+    boolean isDivisible() {
+        return getState().isDivisible() && !isCommitting();
+    }
+
+    /** Returns whether a further attempt may take only some of its morsels. One beside another attempt takes the same. */
+    boolean canRunInParts() {
+        return attempts.isEmpty() && isDivisible();
+    }
+
+    /** Gives its morsels from {@code morselIndex} on to a new task, which avoids the same workers. */
+    TaskRun splitAt(int morselIndex) {
+        checkState(isDivisible() && index < morselIndex, "%s cannot be divided at morsel %s", this, morselIndex);
+        checkState(
+                attempts.stream().allMatch(attempt -> index + attempt.getMorselCount() <= morselIndex),
+                "%s has an attempt beyond morsel %s",
+                this,
+                morselIndex);
+        TaskRun rest = new TaskRun(stage, morselIndex, end);
+        rest.avoidedWorkerIds.addAll(avoidedWorkerIds);
+        rest.reportedError = reportedError;
+        rest.workerLosses = workerLosses;
+        end = morselIndex;
+        return rest;
     }
 
     StageRun getStage() {
@@ -83,12 +126,12 @@ final class TaskRun {
         return stage.getState().getTask(index);
     }
 
-    byte[] getEncodedInputs() {
-        return stage.getState().getPlan().taskInputs().get(index);
+    List<byte[]> getEncodedInputs() {
+        return stage.getState().getPlan().morselInputs().subList(index, end);
     }
 
     long getInputSizeBytes() {
-        return stage.getState().getPlan().taskInputSizesBytes()[index];
+        return stage.getState().sumInputSizesBytes(index, end);
     }
 
     List<AttemptRun> getAttempts() {

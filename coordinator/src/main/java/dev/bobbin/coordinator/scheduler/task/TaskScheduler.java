@@ -154,8 +154,8 @@ public final class TaskScheduler {
                         .sum();
     }
 
-    public int countQueuedTasks(QueryRun run) {
-        return registry.countQueuedTasks(run);
+    public int countQueuedMorsels(QueryRun run) {
+        return registry.countQueuedMorsels(run);
     }
 
     /** Returns the CPU time of the query's logged and live attempts. */
@@ -163,7 +163,7 @@ public final class TaskScheduler {
         return registry.getCpuMillis(run);
     }
 
-    /** Returns, by stage ID, the sum of the input fractions that the running tasks have read. */
+    /** Returns, by stage ID, the sum of the input fractions that the morsels of the running tasks have read. */
     public Map<Integer, Double> sumRunningFractions(QueryRun run) {
         return registry.getStages(run).stream()
                 .collect(Collectors.toMap(stage -> stage.getState().getId(), StageRun::getRunningFractionSum));

@@ -10,19 +10,21 @@ final class ThreadDemand {
 
     private ThreadDemand() {}
 
-    /** Returns the threads that would finish a runnable stage in {@code TARGET_STAGE_MILLIS}, at most one for each unsaved task. */
+    /** Returns the threads that would finish a runnable stage in {@code TARGET_STAGE_MILLIS}, at most one for each unsaved morsel. */
     static double estimateThreadCount(StageRun stage) {
         StageState state = stage.getState();
         StageTotals totals = state.getTotals();
-        double taskMillis = totals.completedTaskCount() > 0
-                ? (double) totals.savedElapsedMillis() / totals.completedTaskCount()
+        double morselMillis = totals.completedMorselCount() > 0
+                ? (double) totals.savedSlotMillis() / totals.completedMorselCount()
                 : stage.getAttempts().stream()
                         .filter(AttemptRun::hasStarted)
                         .map(AttemptRun::getProgress)
-                        .mapToDouble(progress ->
-                                progress.elapsedMillis() / (progress.fraction() > 0 ? progress.fraction() : 1))
+                        .mapToDouble(progress -> progress.slotMillis()
+                                / (progress.fraction() > 0
+                                        ? progress.fraction() * progress.morselCount()
+                                        : progress.startedMorselCount()))
                         .average()
                         .orElse(0);
-        return (state.getTaskCount() - state.getSavedTaskCount()) * Math.min(1, taskMillis / TARGET_STAGE_MILLIS);
+        return (state.getMorselCount() - state.getSavedMorselCount()) * Math.min(1, morselMillis / TARGET_STAGE_MILLIS);
     }
 }

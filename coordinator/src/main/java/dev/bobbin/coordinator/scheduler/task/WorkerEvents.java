@@ -57,14 +57,14 @@ final class WorkerEvents implements WorkerListener {
                             () -> worker.send(new WorkerControlMessage.EndQuery(context.getTerm(), queryId)));
         }
         for (AttemptResult result : register.results()) {
-            adoptAttempt(worker, result.attemptId(), SlotClass.LONG);
+            adoptAttempt(worker, result.attemptId(), result.morselCount(), SlotClass.LONG);
             onResult(worker, result);
         }
         // The long attempts come first, since their count decides whether the worker has room for a demoted one.
         for (SlotClass slotClass : List.of(SlotClass.LONG, SlotClass.MEDIUM, SlotClass.SHORT)) {
             for (AttemptProgress progress : register.attempts()) {
                 if (getSlotClass(register, progress.attemptId()) == slotClass) {
-                    adoptAttempt(worker, progress.attemptId(), slotClass);
+                    adoptAttempt(worker, progress.attemptId(), progress.morselCount(), slotClass);
                     onProgress(worker, progress);
                 }
             }
@@ -87,7 +87,11 @@ final class WorkerEvents implements WorkerListener {
                         context.requestPass();
                     }
                     attempt.recordProgress(progress, context);
-                    registry.updateRemainingTime(attempt);
+                    registry.updateSlots(attempt, attempt.getSlotClass());
+                    if (attempt.getMorselCount() < attempt.getTask().getMorselCount()) {
+                        attempt.getStage().trimTask(attempt.getTask(), 1);
+                        context.requestPass();
+                    }
                     // A recovery attempt has its priority only on its worker, so every attempt counts. An attempt can
                     // be adopted into a class from which its stage is already demoted.
                     for (SlotClass slotClass : List.of(SlotClass.SHORT, SlotClass.MEDIUM)) {
@@ -148,14 +152,21 @@ final class WorkerEvents implements WorkerListener {
         });
     }
 
-    /** An attempt that is not expected to end in time starts again at once, if another worker can run it. */
+    /** Other workers take the morsels that have not started, and those that are not expected to end in time. */
     @Override
     public void onStopping(RemoteWorker worker, long stopDelayMillis) {
         if (workers.getActive().isEmpty()) {
             return;
         }
         forEachAttempt(worker, attempt -> {
-            if (!attempt.hasStarted() || attempt.estimateRemainingMillis() > stopDelayMillis) {
+            boolean endsInTime = attempt.estimateRemainingMillis() <= stopDelayMillis;
+            if (attempt.canShorten(false)) {
+                attempt.shorten(false, context);
+            } else if (!endsInTime
+                    && attempt.canShorten(true)
+                    && attempt.getProgress().finishedMorselCount() > 0) {
+                attempt.shorten(true, context);
+            } else if (!attempt.hasStarted() || !endsInTime) {
                 attempt.getTask().markInterrupted(attempt);
                 tracker.cancelAttempt(attempt);
             }
@@ -210,16 +221,30 @@ final class WorkerEvents implements WorkerListener {
     }
 
     /** Adopts an attempt that an earlier leader or connection started, unless it can no longer win. */
-    private void adoptAttempt(RemoteWorker worker, AttemptId attemptId, SlotClass slotClass) {
+    private void adoptAttempt(RemoteWorker worker, AttemptId attemptId, int morselCount, SlotClass slotClass) {
         context.runForQuery(context.getState().getOwnerId(attemptId.taskId().queryId()), () -> {
-            TaskRun task = registry.findTask(attemptId.taskId()).orElse(null);
-            if (task != null && task.canAdopt(attemptId)) {
+            TaskRun task = formTask(attemptId, morselCount).orElse(null);
+            if (task != null) {
                 AttemptRun.Assignment assignment = new AttemptRun.Assignment(
                         List.of(), 0, !task.getAttempts().isEmpty());
                 registry.addWorker(task.getStage().getQuery(), worker);
                 task.getStage().getDescriptors().addWorker(worker);
-                registry.addAttempt(new AttemptRun(attemptId, task, worker, slotClass, assignment, context));
+                registry.addAttempt(
+                        new AttemptRun(attemptId, task, morselCount, worker, slotClass, assignment, context));
             }
         });
+    }
+
+    /** Returns the task that an attempt may join. There is none if the attempt overlaps a task with another start, which it then could not save. */
+    private Optional<TaskRun> formTask(AttemptId attemptId, int morselCount) {
+        int start = attemptId.taskId().taskIndex();
+        return registry.findTask(attemptId.taskId())
+                .filter(task -> task.canAdopt(attemptId) && start + morselCount <= task.getEnd())
+                .map(task -> {
+                    task.getStage().divideAt(start);
+                    task.getStage().divideAt(start + morselCount);
+                    return task.getStage().getTask(start);
+                })
+                .filter(task -> task.getIndex() == start);
     }
 }

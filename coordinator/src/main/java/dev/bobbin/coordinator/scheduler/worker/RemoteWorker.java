@@ -1,5 +1,7 @@
 package dev.bobbin.coordinator.scheduler.worker;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import dev.bobbin.control.WorkerControlMessage;
@@ -34,6 +36,7 @@ public final class RemoteWorker {
     private final WorkerInfo info;
     private final Peer<WorkerControlMessage> peer;
     private final Multiset<SlotClass> usedSlots = EnumMultiset.create(SlotClass.class);
+    private int attemptCount;
     private int longRunningCount;
     private final Map<String, Long> lastFailureMillisByErrorName = new HashMap<>();
     private int consecutiveBlockedCount;
@@ -89,12 +92,17 @@ public final class RemoteWorker {
     }
 
     public int getAttemptCount() {
+        return attemptCount;
+    }
+
+    /** An attempt has a slot for each of its unfinished morsels, up to the thread count. */
+    public int getUsedSlotCount() {
         return usedSlots.size();
     }
 
-    /** Returns the number of attempts for each thread. */
+    /** Returns the number of used slots for each thread. */
     public double getLoad() {
-        return (double) getAttemptCount() / info.threadCount();
+        return (double) getUsedSlotCount() / info.threadCount();
     }
 
     /** Returns the time of its recent winners, relative to that of other winners with the same stage and input size. */
@@ -103,8 +111,8 @@ public final class RemoteWorker {
     }
 
     /** Ranks workers by the time of a further attempt. Attempts share the link and the cores, so one on a full worker takes about twice as long. */
-    public double getLoadedTimeFactor(int otherAttemptCount) {
-        return timeFactor * (1 + (double) otherAttemptCount / info.threadCount());
+    public double getLoadedTimeFactor(int usedSlotCount) {
+        return timeFactor * (1 + (double) usedSlotCount / info.threadCount());
     }
 
     public void recordTimeFactor(double sample) {
@@ -192,7 +200,7 @@ public final class RemoteWorker {
         return lastAssignmentNumber;
     }
 
-    void addLongRunningAttempts(int delta) {
+    void addLongRunningSlots(int delta) {
         longRunningCount += delta;
     }
 
@@ -205,12 +213,16 @@ public final class RemoteWorker {
                 && getUsedSlotCount(slotClass) < slotClass.getSlotCount(info.threadCount());
     }
 
-    void acquireSlot(SlotClass slotClass, long assignmentNumber) {
-        usedSlots.add(slotClass);
+    void addAttempt(long assignmentNumber) {
+        attemptCount++;
         lastAssignmentNumber = assignmentNumber;
     }
 
-    void releaseSlot(SlotClass slotClass) {
-        usedSlots.remove(slotClass);
+    void removeAttempt() {
+        checkState(attemptCount-- > 0, "%s has no attempt", this);
+    }
+
+    void addSlots(SlotClass slotClass, int delta) {
+        usedSlots.setCount(slotClass, usedSlots.count(slotClass) + delta);
     }
 }

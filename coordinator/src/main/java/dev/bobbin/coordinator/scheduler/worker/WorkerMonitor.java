@@ -4,7 +4,6 @@ import dev.bobbin.control.AttemptProgress;
 import dev.bobbin.control.CacheUsage;
 import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.control.WorkerControlMessage.AttemptResult;
-import dev.bobbin.control.WorkerControlMessage.AttemptStarted;
 import dev.bobbin.control.WorkerControlMessage.Heartbeat;
 import dev.bobbin.control.WorkerControlMessage.Register;
 import dev.bobbin.control.WorkerControlMessage.Report;
@@ -164,8 +163,8 @@ public final class WorkerMonitor {
                     listener.onStopping(worker, heartbeat.stopDelayMillis());
                 }
             }
-            case AttemptStarted(AttemptId attemptId) ->
-                listener.onProgress(worker, new AttemptProgress(attemptId, true, 0, 0, 0, 0));
+            case WorkerControlMessage.AttemptProgressed(AttemptProgress progress) ->
+                listener.onProgress(worker, progress);
             case WorkerControlMessage.WriteRefused(AttemptId attemptId, long writtenBytes) ->
                 listener.onWriteRefused(worker, attemptId, writtenBytes);
             case AttemptResult result -> listener.onResult(worker, result);

@@ -1,7 +1,5 @@
 package dev.bobbin.coordinator.scheduler.worker;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.coordinator.api.NodeState;
@@ -82,7 +80,7 @@ public final class WorkerPool {
     public List<RemoteWorker> listIdleWorkers() {
         return active.stream()
                 .takeWhile(worker -> worker.getLoad() < 1)
-                .sorted(Comparator.comparingDouble(worker -> worker.getLoadedTimeFactor(worker.getAttemptCount())))
+                .sorted(Comparator.comparingDouble(worker -> worker.getLoadedTimeFactor(worker.getUsedSlotCount())))
                 .toList();
     }
 
@@ -183,18 +181,23 @@ public final class WorkerPool {
         find(nodeId).ifPresent(worker -> updateWorker(worker, () -> {}));
     }
 
-    public void acquireSlot(RemoteWorker worker, SlotClass slotClass) {
-        reindexWorker(worker, () -> worker.acquireSlot(slotClass, ++assignmentCount));
+    public void addAttempt(RemoteWorker worker) {
+        reindexWorker(worker, () -> worker.addAttempt(++assignmentCount));
     }
 
-    /** Changes the number of the worker's attempts in long slots that are not about to end. */
-    public void addLongRunningAttempts(RemoteWorker worker, int delta) {
-        updateWorker(worker, () -> worker.addLongRunningAttempts(delta));
+    public void removeAttempt(RemoteWorker worker) {
+        worker.removeAttempt();
     }
 
-    public void releaseSlot(RemoteWorker worker, SlotClass slotClass) {
-        checkState(worker.getUsedSlotCount(slotClass) > 0, "%s has no used slot of class %s", worker, slotClass);
-        updateWorker(worker, () -> worker.releaseSlot(slotClass));
+    /** @param longRunningDelta the change of the long slots whose morsels are not about to end */
+    public void addSlots(RemoteWorker worker, SlotClass slotClass, int delta, int longRunningDelta) {
+        reindexWorker(worker, () -> {
+            worker.addSlots(slotClass, delta);
+            worker.addLongRunningSlots(longRunningDelta);
+        });
+        if (delta < 0 || longRunningDelta < 0) {
+            context.requestPass();
+        }
     }
 
     /**
