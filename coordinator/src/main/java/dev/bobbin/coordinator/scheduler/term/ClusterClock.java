@@ -12,8 +12,8 @@ import java.util.function.Supplier;
 public final class ClusterClock {
     private static final double RATE_WHILE_AHEAD = 0.95;
 
-    /** A smaller jump is ordinary drift between clocks. */
-    private static final long MIN_STEP_MILLIS = 1000;
+    /** A smaller jump is the error of reading two clocks. */
+    private static final long MIN_STEP_MILLIS = 20;
 
     private static final long MAX_PEER_SKEW_MILLIS = 10_000;
 
