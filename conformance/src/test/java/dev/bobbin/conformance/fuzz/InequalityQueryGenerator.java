@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -16,8 +17,15 @@ final class InequalityQueryGenerator {
             .filter(FuzzType::hasOrderingOperators)
             .toList();
 
+    private static final Pattern CONDITION = Pattern.compile("\\{(.*?)}");
+    private static final Pattern NEAREST =
+            Pattern.compile("NEAREST \\(FROM (.* r) WHERE (.*)true MATCH (.*)\\)(?= ON true)");
+
     private final Choices choices;
     private boolean portable = true;
+
+    /** Replaces the groups of {@link #NEAREST}, whose MATCH clause has only one form. */
+    private String nearestAsLateral = "";
 
     InequalityQueryGenerator(Choices choices) {
         this.choices = choices;
@@ -26,15 +34,20 @@ final class InequalityQueryGenerator {
     /** Returns the query, and an equivalent one that tests every pair of rows. */
     List<FuzzQuery> generateQueries() {
         String sql = generateQuery();
-        return Stream.of("($1)", "element_at(ARRAY[$1], 1)")
-                .map(form -> new FuzzQuery(sql.replaceAll("\\{(.*?)}", form), false, portable, true))
+        return Stream.of(
+                        CONDITION.matcher(sql).replaceAll("($1)"),
+                        NEAREST.matcher(CONDITION.matcher(sql).replaceAll("element_at(ARRAY[$1], 1)"))
+                                .replaceAll(nearestAsLateral))
+                .map(text -> new FuzzQuery(text, false, portable, true))
                 .toList();
     }
 
     private String generateQuery() {
         String left = generateInput("l");
         String right = generateInput("r");
-        String template = switch (choices.nextInt(2)) {
+        String template = switch (choices.nextInt(3)) {
+            case 0 -> generateAggregation();
+            case 1 -> generateAsOfJoin();
             default -> generateJoin();
         };
         return template.formatted(left, right);
@@ -50,6 +63,81 @@ final class InequalityQueryGenerator {
                 "SELECT l.id, r.id FROM %s " + choices.pickElement("", "LEFT", "RIGHT", "FULL") + " JOIN %s ON "
                         + condition + choices.createOptional(4, () -> " WHERE coalesce(l.a, r.a, 1) > 0");
         };
+    }
+
+    private String generateAggregation() {
+        String condition = generateKeys() + generateInequality();
+        List<String> calls = Stream.generate(this::generateAggregate)
+                .limit(1 + choices.nextInt(2))
+                .toList();
+        String items = String.join(", ", calls);
+        String key = choices.pickElement("l.id", "l.id", "l.a", "l.a % 2", "l.text_, l.boolean_")
+                .replace("%", "%%");
+        String join = "FROM %s " + choices.pickElement("", "LEFT") + " JOIN %s ON " + condition;
+        return switch (choices.nextInt(5)) {
+            case 0 -> "SELECT " + key + ", " + items + " " + join + " GROUP BY " + key;
+            case 1 -> "SELECT " + items + " " + join;
+            case 2 ->
+                "SELECT l.id FROM %s WHERE l.a > 1 AND (SELECT " + calls.getFirst() + " FROM %s WHERE " + condition
+                        + ") IS NOT NULL";
+            default ->
+                "SELECT l.id, s.* FROM %s, LATERAL (SELECT " + items + " FROM %s WHERE " + condition + ") s"
+                        + generateOuterFilter();
+        };
+    }
+
+    private String generateAggregate() {
+        String argument = choices.isOneIn(5)
+                ? generateDivision("r")
+                : choices.pickElement("r.a", "r.id", "r.decimal_", "r.a + r.id", "coalesce(r.a, 7)", "1", "l.a + r.a");
+        String call = choices.pickElement(
+                "count(*)",
+                "count(%s)",
+                "sum(%s)",
+                "sum(%s)",
+                "min(%s)",
+                "max(%s)",
+                "count(DISTINCT %s)",
+                "max_by(r.id * 2, r.id)",
+                "min_by(-r.id, r.id)",
+                "bool_or(%s > 2)",
+                "avg(%s)");
+        portable &= !call.startsWith("avg");
+        return call.formatted(argument) + choices.createOptional(5, () -> " FILTER (WHERE r.boolean_)");
+    }
+
+    /** The result is the same for each choice among tied rows. */
+    private String generateAsOfJoin() {
+        FuzzType type = chooseType();
+        String operand = generateOperand("r", type);
+        String comparison = chooseComparison();
+        String match = operand + comparison + generateOperand("l", type);
+        String keys = generateKeys();
+        String join = choices.pickElement("", "LEFT") + " JOIN ";
+        if (choices.isOneIn(4) && (FuzzType.PORTABLE.contains(type) || type == FuzzType.CHAR)) {
+            portable = false;
+            nearestAsLateral = "LATERAL (SELECT r.* FROM $1 WHERE $2element_at(ARRAY[$3], 1) ORDER BY " + operand
+                    + (comparison.contains("<") ? " DESC" : "") + " LIMIT 1) r";
+            return "SELECT l.id, " + operand + " FROM %s " + join + "NEAREST (FROM %s WHERE " + keys + "true MATCH "
+                    + match + ") ON true";
+        }
+        String order = operand + (comparison.contains("<") != choices.isOneIn(8) ? " DESC" : "")
+                + choices.createOptional(4, () -> " NULLS FIRST")
+                + choices.createOptional(3, () -> choices.pickElement(", r.a DESC", ", r.text_ NULLS FIRST"))
+                + ", r.id";
+        int count = choices.pickElement(List.of(1, 1, 2, 5));
+        String condition = keys + "{" + match + "}";
+        if (choices.isOneIn(3)) {
+            return "SELECT * FROM (SELECT l.id i, r.id j, r.text_, row_number() OVER (PARTITION BY l.id ORDER BY "
+                    + order + ") n FROM %s " + join + "%s ON " + condition + ") WHERE n <= " + count;
+        }
+        return "SELECT l.id, s.* FROM %s " + join + "LATERAL (SELECT r.id, r.text_ FROM %s WHERE " + condition
+                + " ORDER BY " + order + choices.createOptional(6, () -> " OFFSET 1") + " LIMIT " + count
+                + ") s ON true" + generateOuterFilter();
+    }
+
+    private String generateOuterFilter() {
+        return choices.createOptional(3, () -> choices.pickElement(" WHERE l.integer_ <> 0", " WHERE l.id < 70"));
     }
 
     private String generateInput(String alias) {

@@ -3,10 +3,8 @@ package dev.bobbin.planner.decorrelation;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
-import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
-import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -47,7 +45,7 @@ final class ExactCorrelation {
                 RowType pairType = new RowType(
                         List.of(new RowType.Field(PAIR_FIELD, column.type()), new RowType.Field(null, text.type())));
                 ColumnReference pair = pairs.add(new Call(Operators.ROW, List.of(column, text), pairType));
-                replacements.put(column, getField(pair, 0));
+                replacements.put(column, Calls.getField(pair, 0));
             }
         }
         this.outer = pairs.build();
@@ -83,7 +81,7 @@ final class ExactCorrelation {
                         toText(new Call("map_values", List.of(value), new ArrayType(valueType)), depth)));
             case RowType row ->
                 createRow(IntStream.range(0, row.fields().size())
-                        .mapToObj(index -> toText(getField(value, index), depth))
+                        .mapToObj(index -> toText(Calls.getField(value, index), depth))
                         .toList());
             default -> Calls.cast(value, VarcharType.VARCHAR);
         };
@@ -91,13 +89,6 @@ final class ExactCorrelation {
 
     private static Expression createRow(List<Expression> fields) {
         return new Call(Operators.ROW, fields, RowType.of(Expressions.getTypes(fields)));
-    }
-
-    private static Expression getField(Expression row, int index) {
-        return new Call(
-                Operators.FIELD,
-                List.of(row, new Expression.Literal(SimpleType.INTEGER, Value.of(index))),
-                ((RowType) row.type()).fields().get(index).type());
     }
 
     boolean isNeeded() {

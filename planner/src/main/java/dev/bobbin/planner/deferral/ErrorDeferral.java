@@ -40,10 +40,13 @@ import dev.bobbin.planner.logical.WindowNode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -56,6 +59,8 @@ public final class ErrorDeferral {
     private final ColumnAllocator allocator;
     private final Estimator estimator;
     private final Evaluator evaluator;
+    private final Predicate<PrefixJoin> isCheaper;
+    private final IdentityHashMap<JoinNode, NearestRows> nearestRowsByJoin = new IdentityHashMap<>();
 
     /** Those of the node that {@link #rewrite} enters next. */
     private TestedColumns testedColumns = TestedColumns.NONE;
@@ -63,7 +68,10 @@ public final class ErrorDeferral {
     /** Whether the operators above the node that {@link #rewrite} enters next may read only some of its rows. */
     private boolean mayStopEarly;
 
-    public ErrorDeferral(ColumnAllocator allocator, Estimator estimator, Evaluator evaluator) {
+    /** @param forcesPrefixJoins whether inputs of any size get a {@link PrefixJoin} */
+    public ErrorDeferral(
+            ColumnAllocator allocator, Estimator estimator, Evaluator evaluator, boolean forcesPrefixJoins) {
+        this.isCheaper = prefix -> forcesPrefixJoins || prefix.isCheaperThanPairs(estimator);
         this.allocator = allocator;
         this.estimator = estimator;
         this.evaluator = evaluator;
@@ -72,6 +80,16 @@ public final class ErrorDeferral {
     public LogicalNode rewrite(LogicalNode root) {
         PendingRows rows = rewrite(InRangeCalls.markCalls(root, allocator, evaluator), DeferralScope.NONE);
         return Speculation.removeMarks(new ErrorSearches(allocator).replaceMaterializations(rows.node()));
+    }
+
+    /** Returns whether {@code node} needs no pairs of the first join below it, so that earlier passes should leave both as they are. */
+    public boolean readsPrefixJoin(LogicalNode node) {
+        return switch (node) {
+            case AggregateNode aggregate ->
+                RunningAggregation.find(aggregate, isCheaper, allocator).isPresent();
+            case FilterNode filter -> NearestRows.find(filter, isCheaper).isPresent();
+            default -> false;
+        };
     }
 
     private PendingRows rewrite(LogicalNode node, DeferralScope scope) {
@@ -84,6 +102,8 @@ public final class ErrorDeferral {
         PendingRows rows = switch (node) {
             case ScanNode _, SharedNode _, ValuesNode _ -> new PendingRows(node);
             case FilterNode filter -> {
+                NearestRows.find(filter, isCheaper)
+                        .ifPresent(found -> nearestRowsByJoin.put(found.getKey(), found.getValue()));
                 PendingRows input = rewrite(filter.input(), DeferralScope.ALL);
                 yield input.applyCondition(
                         filter.conjuncts(), scope, conjuncts -> FilterNode.create(input.node(), conjuncts));
@@ -93,25 +113,24 @@ public final class ErrorDeferral {
             case SortLimitNode limit -> passRows(limit, limit.dropsRows() ? DeferralScope.NONE : scope);
             case ExpandNode expand -> rewriteExpand(expand, scope);
             case UnnestNode unnest -> rewriteUnnest(unnest, scope);
-            case AggregateNode aggregate ->
-                rewriteGroups(
-                        aggregate,
-                        scope,
-                        added -> new AggregateNode(
-                                aggregate.input(), aggregate.keys(), Columns.concat(aggregate.aggregations(), added)));
+            case AggregateNode aggregate -> rewriteAggregate(aggregate, scope);
             case WindowNode window ->
                 rewriteGroups(
                         window,
-                        scope,
-                        added -> new WindowNode(
-                                window.input(),
+                        rewrite(window.input(), scope.enterBlock()),
+                        (input, added) -> new WindowNode(
+                                input,
                                 window.partitionKeys(),
                                 window.orderKeys(),
                                 Columns.concat(
                                         window.functions(),
                                         Lists.transform(added, WindowInvocation::createOverPartition))));
             case UnionNode union -> rewriteUnion(union, scope);
-            case JoinNode join -> rewriteJoin(join, scope, testedOutputs, readerMayStopEarly);
+            case JoinNode join ->
+                Optional.ofNullable(nearestRowsByJoin.remove(join))
+                        .flatMap(nearest -> rewritePrefixJoin(
+                                nearest.prefix(), scope, (left, right) -> nearest.joinInputs(left, right, allocator)))
+                        .orElseGet(() -> rewriteJoin(join, scope, testedOutputs, readerMayStopEarly));
         };
         testedColumns = enclosing;
         mayStopEarly = readerMayStopEarly;
@@ -184,10 +203,39 @@ public final class ErrorDeferral {
                 List.of(Calls.or(List.of(Calls.not(Calls.isNull(added.getLast())), ErrorColumn.testAny(errors))))));
     }
 
+    private PendingRows rewriteAggregate(AggregateNode aggregate, DeferralScope scope) {
+        return RunningAggregation.find(aggregate, isCheaper, allocator)
+                .flatMap(running -> rewriteRunningAggregation(aggregate, running, scope.enterBlock()))
+                .orElseGet(() -> rewriteGroups(
+                        aggregate,
+                        rewrite(aggregate.input(), scope.enterBlock()),
+                        (input, added) -> new AggregateNode(
+                                input, aggregate.keys(), Columns.concat(aggregate.aggregations(), added))));
+    }
+
+    private Optional<PendingRows> rewriteRunningAggregation(
+            AggregateNode aggregate, RunningAggregation running, DeferralScope inputScope) {
+        LogicalNode input = aggregate.input();
+        for (; input instanceof ComputeNode compute; input = compute.input()) {
+            testedColumns = testedColumns.enterNode(compute);
+        }
+        testedColumns = testedColumns.enterNode(input);
+        return rewritePrefixJoin(running.getPrefix(), inputScope, running::joinInputs)
+                .map(rows ->
+                        rewriteGroups(aggregate, rows.raiseErrors(inputScope, mayStopEarly), running::buildSecondStep));
+    }
+
+    private Optional<PendingRows> rewritePrefixJoin(
+            PrefixJoin prefix, DeferralScope scope, BinaryOperator<PendingRows> joiner) {
+        PendingRows left = rewrite(prefix.join().left(), getLeftScope(prefix.join(), scope));
+        PendingRows right = rewrite(prefix.join().right(), getRightScope(prefix.join(), scope));
+        return prefix.hasDefinedKeys(left, right) ? Optional.of(joiner.apply(left, right)) : Optional.empty();
+    }
+
     /** A group or a partition has the least error of its rows, and its results are then undefined. */
     private PendingRows rewriteGroups(
-            SingleInputNode node, DeferralScope scope, Function<List<Aggregation>, SingleInputNode> addCalls) {
-        PendingRows input = rewrite(node.input(), scope.enterBlock()).storeErrors(allocator);
+            SingleInputNode node, PendingRows rows, BiFunction<LogicalNode, List<Aggregation>, LogicalNode> addCalls) {
+        PendingRows input = rows.storeErrors(allocator);
         List<Aggregation> calls = new ArrayList<>();
         List<ErrorColumn> errors = new ArrayList<>();
         for (ErrorColumn error :
@@ -202,7 +250,7 @@ public final class ErrorDeferral {
                     error.speculation(),
                     error.invalidatesOtherRows()));
         }
-        return new PendingRows(addCalls.apply(calls).withInput(input.node()), List.of(), errors);
+        return new PendingRows(addCalls.apply(input.node(), calls), List.of(), errors);
     }
 
     /** The branches share one column for the errors that leave the same outputs undefined. */
@@ -254,17 +302,8 @@ public final class ErrorDeferral {
     private PendingRows rewriteJoin(
             JoinNode original, DeferralScope scope, TestedColumns testedOutputs, boolean readerMayStopEarly) {
         JoinNode join = SpatialDeferral.separateErrors(computeMarkOperand(original), scope, allocator);
-        DeferralScope leftScope = switch (join.kind()) {
-            case INNER, SEMI, ANTI -> DeferralScope.ALL;
-            case LEFT, MARK -> scope;
-            case FULL -> scope.enterBlock();
-        };
-        DeferralScope rightScope = switch (join.kind()) {
-            case INNER, FULL -> leftScope;
-            case LEFT, SEMI, ANTI, MARK -> DeferralScope.SPECULATIVE;
-        };
-        PendingRows left = rewriteJoinInput(join, join.left(), leftScope);
-        PendingRows right = rewriteJoinInput(join, join.right(), rightScope);
+        PendingRows left = rewriteJoinInput(join, join.left(), getLeftScope(join, scope));
+        PendingRows right = rewriteJoinInput(join, join.right(), getRightScope(join, scope));
         return new JoinDeferral(
                         join,
                         join.kind() == JoinKind.FULL ? left.storeErrors(allocator) : left,
@@ -275,6 +314,21 @@ public final class ErrorDeferral {
                         allocator,
                         estimator)
                 .build();
+    }
+
+    private static DeferralScope getLeftScope(JoinNode join, DeferralScope scope) {
+        return switch (join.kind()) {
+            case INNER, SEMI, ANTI -> DeferralScope.ALL;
+            case LEFT, MARK -> scope;
+            case FULL -> scope.enterBlock();
+        };
+    }
+
+    private static DeferralScope getRightScope(JoinNode join, DeferralScope scope) {
+        return switch (join.kind()) {
+            case INNER, FULL -> getLeftScope(join, scope);
+            case LEFT, SEMI, ANTI, MARK -> DeferralScope.SPECULATIVE;
+        };
     }
 
     /** If {@code join} repeats the rows of {@code input}, they carry their errors, so that a condition is not evaluated for each copy. */

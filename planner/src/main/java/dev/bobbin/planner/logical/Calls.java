@@ -1,6 +1,7 @@
 package dev.bobbin.planner.logical;
 
 import com.google.common.collect.Lists;
+import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
@@ -58,6 +59,13 @@ public final class Calls {
 
     public static Expression choose(Expression condition, Expression ifTrue, Expression otherwise) {
         return new Call(Operators.CASE, List.of(condition, ifTrue, otherwise), ifTrue.type());
+    }
+
+    public static Expression getField(Expression row, int index) {
+        return new Call(
+                Operators.FIELD,
+                List.of(row, new Literal(SimpleType.INTEGER, Value.of(index))),
+                ((RowType) row.type()).fields().get(index).type());
     }
 
     /** Returns a predicate that is true where {@code predicate}, which is movable, is true or fails. */

@@ -114,7 +114,10 @@ record DifferenceLimit(Expression minuend, Expression subtrahend, Expression lim
     private static List<DifferenceLimit> createLimits(Call difference, List<Expression> operands, Expression limit) {
         Expression minuend = operands.getFirst();
         Expression subtrahend = operands.getLast();
-        if (operands.stream().allMatch(operand -> Types.isNumeric(operand.type()))) {
+        if (operands.stream()
+                .map(Expression::type)
+                .allMatch(
+                        type -> Types.isIntegral(type) || Types.isFloatingPoint(type) || type instanceof DecimalType)) {
             return List.of(
                     new DifferenceLimit(minuend, subtrahend, limit, CallProperties.canRejectArguments(difference)));
         }

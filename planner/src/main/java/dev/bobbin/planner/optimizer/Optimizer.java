@@ -108,6 +108,7 @@ public final class Optimizer {
 
     private List<Pass> listPasses(BitSet outputIds, Estimator estimator) {
         Pass pruning = new Pass("Column pruning", node -> ColumnPruner.prune(node, outputIds));
+        ErrorDeferral deferral = new ErrorDeferral(allocator, estimator, evaluator, partitionsAllJoins);
         return List.of(
                 new Pass("Outer join simplification", OuterJoinSimplifier::simplify),
                 new Pass(
@@ -127,9 +128,14 @@ public final class Optimizer {
                         "Conditional aggregate filters",
                         node -> ConditionalAggregateFilters.rewrite(node, outputIds, allocator, simplifier, estimator)),
                 new Pass("Join ordering", node -> new JoinReorderer(estimator).reorder(node, outputIds)),
-                new Pass("Distinct aggregation", new DistinctAggregationRewriter(allocator, estimator)::rewrite),
+                new Pass(
+                        "Distinct aggregation",
+                        node -> new DistinctAggregationRewriter(allocator, estimator)
+                                .rewrite(node, deferral::readsPrefixJoin)),
                 new Pass("Self-join rewrite", node -> SelfJoinRewriter.rewrite(node, estimator)),
-                new Pass("Partitionable joins", new PartitionableJoins(allocator, estimator)::rewrite),
+                new Pass(
+                        "Partitionable joins",
+                        new PartitionableJoins(allocator, estimator, deferral::readsPrefixJoin)::rewrite),
                 new Pass("Second predicate push-down", new PredicatePushdown(allocator, simplifier, false)::rewrite),
                 pruning,
                 new Pass("Null key filters", node -> NullKeyFilters.rewrite(node, allocator, estimator)),
@@ -139,7 +145,7 @@ public final class Optimizer {
                         "Compute push-down",
                         node -> new ComputePushdown(allocator, estimator).rewrite(node, outputIds)),
                 new Pass("Rollup cascade", node -> RollupCascade.rewrite(node, allocator, estimator)),
-                new Pass("Error deferral", new ErrorDeferral(allocator, estimator, evaluator)::rewrite),
+                new Pass("Error deferral", deferral::rewrite),
                 new Pass(
                         "Spatial join partitioning",
                         new SpatialJoinPartitioner(allocator, estimator, partitionsAllJoins)::rewrite),

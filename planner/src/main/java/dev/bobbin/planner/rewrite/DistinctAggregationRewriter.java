@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Replaces DISTINCT aggregations by grouping on the keys and the distinct values first. That step is partitioned by both,
@@ -53,9 +54,13 @@ public final class DistinctAggregationRewriter {
         this.estimator = estimator;
     }
 
-    public LogicalNode rewrite(LogicalNode root) {
+    /** @param isKept selects the aggregations that a later pass replaces */
+    public LogicalNode rewrite(LogicalNode root, Predicate<LogicalNode> isKept) {
         return LogicalNodes.rewriteBottomUp(
-                root, node -> node instanceof AggregateNode aggregate ? rewriteAggregate(aggregate) : node);
+                root,
+                node -> node instanceof AggregateNode aggregate && !isKept.test(aggregate)
+                        ? rewriteAggregate(aggregate)
+                        : node);
     }
 
     private LogicalNode rewriteAggregate(AggregateNode node) {

@@ -31,6 +31,7 @@ import dev.bobbin.planner.logical.Reproducibility;
 import dev.bobbin.planner.logical.Speculation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Rewrites the joins that have no key to partition by, and whose inputs are too large to broadcast, as equality joins.
@@ -47,14 +48,23 @@ public final class PartitionableJoins {
 
     private final ColumnAllocator allocator;
     private final Estimator estimator;
+    private final Predicate<LogicalNode> replacesNextJoin;
 
-    public PartitionableJoins(ColumnAllocator allocator, Estimator estimator) {
+    /** @param replacesNextJoin selects the nodes for which a later pass replaces the first join below */
+    public PartitionableJoins(ColumnAllocator allocator, Estimator estimator, Predicate<LogicalNode> replacesNextJoin) {
+        this.replacesNextJoin = replacesNextJoin;
         this.allocator = allocator;
         this.estimator = estimator;
     }
 
     public LogicalNode rewrite(LogicalNode root) {
-        return LogicalNodes.rewriteBottomUp(root, node -> node instanceof JoinNode join ? rewriteJoin(join) : node);
+        return rewrite(root, false);
+    }
+
+    private LogicalNode rewrite(LogicalNode node, boolean keepsNextJoin) {
+        boolean keepsJoinBelow = !(node instanceof JoinNode) && (keepsNextJoin || replacesNextJoin.test(node));
+        LogicalNode rewritten = node.rewriteInputs(input -> rewrite(input, keepsJoinBelow));
+        return rewritten instanceof JoinNode join && !keepsNextJoin ? rewriteJoin(join) : rewritten;
     }
 
     private LogicalNode rewriteJoin(JoinNode join) {

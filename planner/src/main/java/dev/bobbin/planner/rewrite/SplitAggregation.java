@@ -24,7 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Aggregations in two steps: over fine groups, then over those results. The second step ignores nulls. */
-final class SplitAggregation {
+public final class SplitAggregation {
     private static final int BIGINT_PRECISION = 19;
 
     private final ColumnAllocator allocator;
@@ -34,13 +34,13 @@ final class SplitAggregation {
     private final List<Assignment> results = new ArrayList<>();
 
     /** Splits {@code aggregations}, each of which satisfies {@link #canSplit}. */
-    SplitAggregation(ColumnAllocator allocator, LogicalNode input, List<Aggregation> aggregations) {
+    public SplitAggregation(ColumnAllocator allocator, LogicalNode input, List<Aggregation> aggregations) {
         this.allocator = allocator;
         this.input = new ComputeBuilder(allocator, input);
         aggregations.forEach(this::add);
     }
 
-    static boolean canSplit(Aggregation aggregation) {
+    public static boolean canSplit(Aggregation aggregation) {
         if (aggregation.distinct() || !aggregation.orderBy().isEmpty()) {
             return false;
         }
@@ -93,12 +93,12 @@ final class SplitAggregation {
                 && call.equals(createMerge(partial, call.output()));
     }
 
-    AggregateNode buildFirstStep(List<ColumnReference> keys) {
+    public AggregateNode buildFirstStep(List<ColumnReference> keys) {
         return new AggregateNode(input.build(), keys, firstStep);
     }
 
     /** Returns the original outputs, and those of {@code others}, from rows that hold the first step's results. */
-    LogicalNode buildSecondStep(LogicalNode rows, List<ColumnReference> keys, List<Aggregation> others) {
+    public LogicalNode buildSecondStep(LogicalNode rows, List<ColumnReference> keys, List<Aggregation> others) {
         return ComputeNode.create(new AggregateNode(rows, keys, Columns.concat(secondStep, others)), results);
     }
 

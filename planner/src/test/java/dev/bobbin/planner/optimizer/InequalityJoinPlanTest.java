@@ -6,11 +6,45 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.Join;
+import dev.bobbin.plan.node.PlanNode;
+import dev.bobbin.plan.node.Window;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that joins without an equality do not test every pair of rows. {@code InequalityJoinFuzzTest} checks their results. */
 class InequalityJoinPlanTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT b.o_clerk FROM orders a LEFT JOIN NEAREST (FROM orders b WHERE b.o_clerk = a.o_clerk MATCH b.o_orderdate <= a.o_orderdate) ON true",
+                "SELECT b.o_clerk FROM orders a, NEAREST (FROM orders b MATCH b.o_orderdate + INTERVAL '1' DAY > a.o_orderdate)",
+                "SELECT s.* FROM customer, LATERAL (SELECT o_clerk FROM orders WHERE o_custkey < c_custkey * 2 ORDER BY o_custkey DESC, o_clerk LIMIT 3) s",
+                "SELECT * FROM (SELECT o_clerk, row_number() OVER (PARTITION BY c_name ORDER BY o_totalprice) n FROM customer LEFT JOIN orders ON o_totalprice >= c_acctbal) WHERE n = 1",
+                "SELECT (SELECT sum(o_totalprice / o_custkey) FROM orders b WHERE b.o_clerk = a.o_clerk AND b.o_orderkey < a.o_orderkey) FROM orders a",
+                "SELECT (SELECT count(DISTINCT o_custkey) FROM orders b WHERE b.o_orderdate <= a.o_orderdate) FROM orders a",
+                "SELECT c_name, avg(o_totalprice), max_by(o_clerk, o_custkey) FROM customer LEFT JOIN orders ON o_custkey <= c_custkey GROUP BY 1",
+                "SELECT count(*) FROM customer JOIN orders ON o_totalprice < c_acctbal"
+            })
+    void windowReplacesThePairsOfOneInequality(String sql) {
+        PlanNode plan = plan(sql);
+
+        assertThat(findNodes(plan, Window.class)).isNotEmpty();
+        assertThat(findNodes(plan, Join.class))
+                .allMatch(join ->
+                        join.filter().equals(Expression.TRUE) && !join.keys().isEmpty());
+    }
+
+    @Test
+    void fewPairsForEachKeyAreJoined() {
+        assertThat(findNodes(
+                        plan(
+                                "SELECT (SELECT count(*) FROM lineitem WHERE l_orderkey = o_orderkey AND l_shipdate > o_orderdate) FROM orders"),
+                        Window.class))
+                .isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             (SELECT c_custkey * 20 k FROM customer) LEFT JOIN orders ON o_orderkey BETWEEN k AND k + 9
