@@ -140,8 +140,8 @@ public final class ScanOperator {
         List<Expression> allConjuncts = new ArrayList<>(conjuncts);
         for (ColumnFilter filter : runtimeFilters) {
             int column = scan.outputColumns().get(filter.column());
-            allConjuncts.addAll(filter.keys()
-                    .getBounds(new Expression.ColumnReference(
+            allConjuncts.add(filter.keys()
+                    .createPredicate(new Expression.ColumnReference(
                             column, scan.columns().get(column).type())));
         }
         return Expressions.combineConjuncts(allConjuncts);

@@ -7,6 +7,7 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.plan.node.TableHandle;
+import dev.bobbin.spi.TableDescription.OriginalName;
 import dev.bobbin.spi.split.SplitSource;
 import java.util.List;
 import java.util.Map;
@@ -127,6 +128,11 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
 
     @Override
     public SplitSource openSplitSource(List<Column> columns, Expression filter) {
-        return contents.openSplitSource(session, DeferredColumns.listStoredColumns(columns), filter);
+        return openSplitSource(columns, filter, Set.of());
+    }
+
+    @Override
+    public SplitSource openSplitSource(List<Column> columns, Expression filter, Set<Column> keyColumns) {
+        return contents.openSplitSource(session, DeferredColumns.listStoredColumns(columns), filter, keyColumns);
     }
 }

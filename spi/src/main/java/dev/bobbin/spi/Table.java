@@ -85,6 +85,11 @@ public interface Table extends TableDescription {
      */
     SplitSource openSplitSource(List<Column> columns, Expression filter);
 
+    /** Runtime filters may test {@code keyColumns}. A split that has their bounds lets a worker skip it without opening its file. */
+    default SplitSource openSplitSource(List<Column> columns, Expression filter, Set<Column> keyColumns) {
+        return openSplitSource(columns, filter);
+    }
+
     /** Waits for all splits of {@link #openSplitSource}. */
     default List<Split> listSplits(List<Column> columns, Expression filter) {
         List<Split> splits = new ArrayList<>();

@@ -14,6 +14,12 @@ public interface TableContents extends TableDescription {
     /** @param session that in which {@code filter} is evaluated on partition values */
     SplitSource openSplitSource(Session session, List<Column> columns, Expression filter);
 
+    /** See {@link Table#openSplitSource(List, Expression, Set)}. */
+    default SplitSource openSplitSource(
+            Session session, List<Column> columns, Expression filter, Set<Column> keyColumns) {
+        return openSplitSource(session, columns, filter);
+    }
+
     /** See {@link Table#verifyOrders}. */
     default TableContents verifyOrders(Set<ColumnPart> parts) {
         return this;

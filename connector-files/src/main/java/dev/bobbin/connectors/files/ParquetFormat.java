@@ -12,6 +12,9 @@ import dev.bobbin.formats.parquet.RowGroupSource;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.TableContents;
+import dev.bobbin.spi.scan.ColumnRange;
+import dev.bobbin.spi.scan.EmptySource;
+import dev.bobbin.spi.scan.RangePruner;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -100,6 +103,9 @@ final class ParquetFormat implements TableFormat {
         return switch (ParquetSplit.decode(split)) {
             case ParquetSplit.RowGroupSplit target -> {
                 FileEntry entry = directory.toEntry(target.file());
+                if (!mayMatchPath(directory, entry, request)) {
+                    yield new EmptySource();
+                }
                 ParquetFooter footer = footers.getFooter(storage, entry);
                 if (footer.contentHash() != target.footerHash()) {
                     throw entry.createChangedError();
@@ -112,12 +118,24 @@ final class ParquetFormat implements TableFormat {
             }
             case ParquetSplit.FilePartSplit part -> {
                 FileEntry entry = directory.toEntry(part.file());
+                if (!mayMatchPath(directory, entry, request)) {
+                    yield new EmptySource();
+                }
                 ParquetFooter footer = footers.getFooter(storage, entry);
                 yield new SourceSequence<>(
                         part.selectRowGroups(footer.rowGroups()),
                         createOpener(new ParquetFile(directory, entry, footer), request));
             }
         };
+    }
+
+    /** A column of the file takes precedence over a key in its path, unless that is declared. */
+    private static boolean mayMatchPath(TableDirectory directory, FileEntry file, ScanRequest request) {
+        return RangePruner.mayMatchSplit(
+                request,
+                column -> directory.isDeclaredPathColumn(column)
+                        ? ColumnRange.of(directory.getPartition(file).getValue(column, file))
+                        : ColumnRange.UNKNOWN);
     }
 
     private Function<ParquetFooter.RowGroup, BatchSource> createOpener(ParquetFile file, ScanRequest request) {

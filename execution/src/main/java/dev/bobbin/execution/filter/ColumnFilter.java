@@ -11,7 +11,8 @@ import dev.bobbin.functions.expression.RowSelector;
 public record ColumnFilter(int column, KeyFilter keys, boolean optional) {
     /** Returns a selector for batches that have the tested values in {@code batchColumn}. */
     public RowSelector createSelector(int batchColumn) {
-        RowSelector selector = keys.createSelector(batchColumn);
-        return optional ? new OptionalSelector(selector) : selector;
+        return optional
+                ? new OptionalSelector(keys.createApproximateSelector(batchColumn))
+                : keys.createSelector(batchColumn);
     }
 }

@@ -132,11 +132,7 @@ public final class SharedRows {
         List<Batch> parts = pieces.getResults();
         Map<Integer, KeyFilter> filters = new HashMap<>();
         for (RuntimeFilter node : filterNodes) {
-            filters.computeIfAbsent(
-                    node.sharedColumn(),
-                    column -> node.bloomWordCount() > 0
-                            ? new KeyFilter(node.getOutputTypes().get(node.column()), node.bloomWordCount(), parts)
-                            : new KeyFilter(types.get(column), getColumnParts(parts, column), parallelizer));
+            filters.computeIfAbsent(node.sharedColumn(), _ -> createFilter(node, parts, parallelizer));
         }
         Vector[] columns = new Vector[needsRows ? types.size() : 0];
         parallelizer.runUnits(
@@ -153,6 +149,17 @@ public final class SharedRows {
                 ? Math.toIntExact(parts.stream().mapToLong(Batch::rowCount).sum())
                 : 0;
         return new Contents(new Batch(rowCount, columns), filters);
+    }
+
+    private KeyFilter createFilter(RuntimeFilter node, List<Batch> parts, Parallelizer parallelizer) {
+        if (node.bloomWordCount() > 0) {
+            return KeyFilter.ofWords(node.getOutputTypes().get(node.column()), node.bloomWordCount(), parts);
+        }
+        Type type = types.get(node.sharedColumn());
+        List<Vector> keys = getColumnParts(parts, node.sharedColumn());
+        return node.comparison() == RuntimeFilter.Comparison.EQUAL
+                ? KeyFilter.ofKeys(type, keys, parallelizer)
+                : KeyFilter.ofBounds(type, keys, node.comparison() == RuntimeFilter.Comparison.AT_LEAST);
     }
 
     private static List<Vector> getColumnParts(List<Batch> parts, int column) {

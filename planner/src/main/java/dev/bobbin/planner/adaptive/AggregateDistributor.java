@@ -13,9 +13,7 @@ record AggregateDistributor(Distributor distributor, StepBuilder step) {
 
     Distribution distribute(Aggregate aggregate, List<PushedFilter> filters) {
         List<Integer> keys = aggregate.keys();
-        List<PushedFilter> inputFilters =
-                PushedFilter.mapColumns(filters, column -> column < keys.size() ? keys.get(column) : -1);
-        return distributor.distributeInput(aggregate, PushedFilter.requireWholeKeys(inputFilters), input -> {
+        return distributor.distributeInput(aggregate, PushedFilter.mapThrough(aggregate, filters), input -> {
             if (input.isSingleTask() || step.getCosts().fitsOneTask(estimateOutput(aggregate, input))) {
                 return applyAggregate(aggregate, step.toSingleTask(input));
             }

@@ -225,7 +225,7 @@ final class Distributor {
         List<Integer> sources = project.getSourceColumns();
         return distributeInput(
                 project,
-                PushedFilter.mapColumns(filters, sources::get),
+                PushedFilter.mapThrough(project, filters),
                 input -> new Pipeline(
                         project.withInput(input.root()),
                         input.source(),

@@ -108,6 +108,7 @@ final class FragmentAssembler {
                         filter.column(),
                         id,
                         hasAllColumns ? filter.sharedColumn() : 0,
+                        filter.comparison(),
                         filter.optional(),
                         filter.bloomWordCount(),
                         filter.inverted());

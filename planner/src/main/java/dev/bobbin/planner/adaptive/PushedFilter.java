@@ -1,6 +1,12 @@
 package dev.bobbin.planner.adaptive;
 
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.Aggregate;
+import dev.bobbin.plan.node.Project;
+import dev.bobbin.plan.node.RuntimeFilter;
+import dev.bobbin.plan.node.Window;
 import dev.bobbin.planner.cost.Costs;
+import dev.bobbin.spi.scan.RangePruner;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A runtime filter on its way from a join to the scans below its probe side. Rows that it would drop never reach the
  * join's output, so an operator passes it on only if such rows cannot affect other rows.
+ *
+ * @param bound null if the column must equal a key
  */
-record PushedFilter(int column, Keys keys, boolean optional) {
+record PushedFilter(
+        int column, Keys keys, boolean optional, @Nullable Bound bound) {
+    /** An inequality with {@code value}, an expression over the columns of the build side. */
+    record Bound(RuntimeFilter.Comparison comparison, Expression value) {}
+
     /**
      * The keys that pass.
      *
@@ -35,14 +47,31 @@ record PushedFilter(int column, Keys keys, boolean optional) {
                 .toList();
     }
 
+    /** Returns the filters for the input of {@code project}. They pass through widening casts. */
+    static List<PushedFilter> mapThrough(Project project, List<PushedFilter> filters) {
+        return mapColumns(
+                filters,
+                column -> RangePruner.findSourceColumn(project.expressions().get(column)));
+    }
+
+    static List<PushedFilter> mapThrough(Aggregate aggregate, List<PushedFilter> filters) {
+        List<Integer> groupKeys = aggregate.keys();
+        return requireWholeKeys(mapColumns(filters, column -> column < groupKeys.size() ? groupKeys.get(column) : -1));
+    }
+
+    static List<PushedFilter> mapThrough(Window window, List<PushedFilter> filters) {
+        return requireWholeKeys(
+                mapColumns(filters, column -> window.partitionKeys().contains(column) ? column : -1));
+    }
+
     /** Returns the filters for the input of an operator that must see a key's rows either completely or not at all. */
-    static List<PushedFilter> requireWholeKeys(List<PushedFilter> filters) {
+    private static List<PushedFilter> requireWholeKeys(List<PushedFilter> filters) {
         return filters.stream()
-                .map(filter -> new PushedFilter(filter.column, filter.keys, false))
+                .map(filter -> new PushedFilter(filter.column, filter.keys, false, filter.bound))
                 .toList();
     }
 
     PushedFilter withColumn(int newColumn) {
-        return new PushedFilter(newColumn, keys, optional);
+        return new PushedFilter(newColumn, keys, optional, bound);
     }
 }

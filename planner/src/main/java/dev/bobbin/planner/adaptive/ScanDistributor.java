@@ -1,8 +1,12 @@
 package dev.bobbin.planner.adaptive;
 
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.BloomFilterWords;
 import dev.bobbin.plan.node.BloomTest;
 import dev.bobbin.plan.node.ExchangeRead;
+import dev.bobbin.plan.node.PlanNode;
+import dev.bobbin.plan.node.Project;
 import dev.bobbin.plan.node.RuntimeFilter;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.stage.Split;
@@ -37,12 +41,7 @@ record ScanDistributor(StepBuilder step) {
                 }
             } else if (method == FilterMethod.BUILD_ON_EACH_WORKER) {
                 pipeline = pipeline.withRoot(
-                        new RuntimeFilter(
-                                pipeline.root(),
-                                filter.column(),
-                                source.sharedInputId(),
-                                source.column(),
-                                filter.optional()),
+                        createFilter(pipeline.root(), filter, source),
                         pipeline.estimate()
                                 .filter(1)
                                 .addSharedBytes(filter.keys().size().rowCount() * CostModel.FILTER_BYTES_PER_KEY));
@@ -56,6 +55,24 @@ record ScanDistributor(StepBuilder step) {
             }
         }
         return mustWait ? new Deferred(scan) : pipeline;
+    }
+
+    private RuntimeFilter createFilter(PlanNode input, PushedFilter filter, KeyColumn source) {
+        PushedFilter.Bound bound = filter.bound();
+        if (bound == null) {
+            return new RuntimeFilter(
+                    input, filter.column(), source.sharedInputId(), source.column(), filter.optional());
+        }
+        // A bound that fails is null and drops no row, so the join raises its error.
+        Pipeline build = source.build();
+        Project values = new Project(
+                build.root(),
+                List.of(new Expression.Call(
+                        Operators.CATCH, List.of(bound.value()), bound.value().type())));
+        int sharedInputId = step.share(new Pipeline(
+                values, build.source(), Partitioning.NONE, build.estimate().withColumnsOf(values)));
+        return new RuntimeFilter(
+                input, filter.column(), sharedInputId, 0, bound.comparison(), filter.optional(), 0, false);
     }
 
     /** {@code build} reads a stage whose only hash key is {@code column}. */
@@ -100,7 +117,15 @@ record ScanDistributor(StepBuilder step) {
                 Partitioning.NONE,
                 words));
         return input.withRoot(
-                new RuntimeFilter(input.root(), column, sharedInputId, 0, optional, saved.wordCount(), inverted),
+                new RuntimeFilter(
+                        input.root(),
+                        column,
+                        sharedInputId,
+                        0,
+                        RuntimeFilter.Comparison.EQUAL,
+                        optional,
+                        saved.wordCount(),
+                        inverted),
                 (inverted ? input.estimate() : input.estimate().filter(1)).addSharedBytes(words.getTableSizeBytes()));
     }
 }

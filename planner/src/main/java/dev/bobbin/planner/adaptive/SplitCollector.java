@@ -28,10 +28,13 @@ final class SplitCollector {
     /** Equal scans share their splits, so this is the most that any of them needs. */
     private final Map<TableScan, Long> neededRowCounts = new HashMap<>();
 
+    private final RuntimeFilterColumns filterColumns;
+
     private long heapBytes;
 
     SplitCollector(PlanNode root) {
         addNeededRowCounts(root, ALL_ROWS);
+        filterColumns = new RuntimeFilterColumns(root);
     }
 
     private void addNeededRowCounts(PlanNode node, long rowCount) {
@@ -48,7 +51,7 @@ final class SplitCollector {
     List<Split> collectSplits(TableScan scan, Table table) {
         List<Split> splits = new ArrayList<>();
         SplitListing.drain(
-                table.openSplitSource(scan.columns(), scan.filter()),
+                table.openSplitSource(scan.columns(), scan.filter(), filterColumns.getColumns(scan)),
                 requireNonNull(neededRowCounts.get(scan)),
                 split -> {
                     heapBytes += SPLIT_OVERHEAD_BYTES + split.payload().length;

@@ -17,9 +17,7 @@ record WindowDistributor(Distributor distributor, StepBuilder step, Window windo
     private static final long MAX_EARLY_RANK_LIMIT = 100;
 
     Distribution distribute(List<PushedFilter> filters) {
-        List<PushedFilter> inputFilters = PushedFilter.mapColumns(
-                filters, column -> window.partitionKeys().contains(column) ? column : -1);
-        return distributor.distributeInput(window, PushedFilter.requireWholeKeys(inputFilters), this::distributeOver);
+        return distributor.distributeInput(window, PushedFilter.mapThrough(window, filters), this::distributeOver);
     }
 
     private Distribution distributeOver(Pipeline input) {

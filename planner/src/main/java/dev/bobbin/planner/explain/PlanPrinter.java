@@ -107,8 +107,15 @@ public final class PlanPrinter {
                 new Description("Filter " + new ExpressionPrinter(input).print(filter.predicate()), input);
             case RuntimeFilter filter ->
                 new Description(
-                        "RuntimeFilter %s in shared input %d"
-                                .formatted(input.get(filter.column()), filter.sharedInputId()),
+                        "RuntimeFilter %s %s shared input %d"
+                                .formatted(
+                                        input.get(filter.column()),
+                                        switch (filter.comparison()) {
+                                            case EQUAL -> "in";
+                                            case AT_LEAST -> ">=";
+                                            case AT_MOST -> "<=";
+                                        },
+                                        filter.sharedInputId()),
                         input);
             case Project project -> describeProject(project, input);
             case TableWrite write ->

@@ -191,7 +191,7 @@ public final class PhysicalTranslator {
                 : rows;
     }
 
-    /** A runtime filter does not pass a call. */
+    /** A runtime filter passes no call but a widening cast. */
     private static Translated blockRuntimeFilters(Translated rows, Predicate<ColumnReference> isExempt) {
         return rows.project(
                 rows.layout(),

@@ -1,6 +1,7 @@
 package dev.bobbin.spi.scan;
 
 import dev.bobbin.core.vector.Value;
+import java.util.Optional;
 
 /**
  * The guaranteed bounds of a column in a part of a table.
@@ -18,5 +19,10 @@ public record ColumnRange(Value minimum, Value maximum, boolean mayHaveNull, boo
 
     public boolean hasBounds() {
         return !Value.isNull(minimum) && !Value.isNull(maximum);
+    }
+
+    /** Returns the range of a column that has {@code constant} in every row, or else is unknown. */
+    public static ColumnRange ofConstant(Optional<Value> constant) {
+        return constant.map(ColumnRange::of).orElse(UNKNOWN);
     }
 }

@@ -1,5 +1,6 @@
 package dev.bobbin.spi.scan;
 
+import com.google.common.base.Suppliers;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.MapType;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
@@ -68,12 +70,13 @@ final class RangePruners {
         return switch (call.name()) {
             case Operators.NOT -> compile(arguments.getFirst(), !expected);
             case Operators.AND, Operators.OR -> {
-                List<RangePruner> terms = arguments.stream()
-                        .map(argument -> compile(argument, expected))
+                // The key ranges of a runtime filter are a large tree, of which one test visits few terms.
+                List<Supplier<RangePruner>> terms = arguments.stream()
+                        .<Supplier<RangePruner>>map(argument -> Suppliers.memoize(() -> compile(argument, expected)))
                         .toList();
                 yield call.name().equals(Operators.AND) == expected
-                        ? ranges -> terms.stream().allMatch(term -> term.mayMatch(ranges))
-                        : ranges -> terms.stream().anyMatch(term -> term.mayMatch(ranges));
+                        ? ranges -> terms.stream().allMatch(term -> term.get().mayMatch(ranges))
+                        : ranges -> terms.stream().anyMatch(term -> term.get().mayMatch(ranges));
             }
             case Operators.IS_NULL ->
                 compileForColumn(arguments.getFirst(), expected ? ColumnRange::mayHaveNull : ColumnRange::mayHaveValue);
@@ -170,12 +173,18 @@ final class RangePruners {
     }
 
     private static RangePruner compileForColumn(Expression operand, Predicate<ColumnRange> test) {
+        int column = findSourceColumn(operand);
+        return column < 0 ? ALWAYS : ranges -> test.test(ranges.apply(column));
+    }
+
+    /** See {@link RangePruner#findSourceColumn}. */
+    static int findSourceColumn(Expression operand) {
         if (operand instanceof Call(String name, List<Expression> arguments, Type type)
                 && name.equals(Operators.CAST)
                 && keepsValues(arguments.getFirst().type(), type)) {
-            return compileForColumn(arguments.getFirst(), test);
+            return findSourceColumn(arguments.getFirst());
         }
-        return operand instanceof ColumnReference column ? ranges -> test.test(ranges.apply(column.index())) : ALWAYS;
+        return operand instanceof ColumnReference column ? column.index() : -1;
     }
 
     private static boolean haveSameEncoding(Type left, Type right) {

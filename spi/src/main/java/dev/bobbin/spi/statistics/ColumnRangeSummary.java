@@ -18,8 +18,13 @@ public final class ColumnRangeSummary {
     private final Set<Value> minimums = new HashSet<>();
     private Value minimum = Value.NULL;
     private Value maximum = Value.NULL;
+    /** The range that all bounded parts share is from here to {@link #leastMaximum}. */
+    private Value greatestMinimum = Value.NULL;
+
+    private Value leastMaximum = Value.NULL;
     private boolean bounded = true;
     private boolean constantInEachPart = true;
+    private boolean isClustered;
     private long rowCount;
     private long nullCount;
 
@@ -33,6 +38,14 @@ public final class ColumnRangeSummary {
         nullCount = nullCount < 0 || partNullCount < 0 ? -1 : nullCount + partNullCount;
         if (!range.mayHaveValue()) {
             return;
+        }
+        if (range.hasBounds() && !isClustered) {
+            greatestMinimum =
+                    Value.isNull(greatestMinimum) || ValueOrder.compare(type, range.minimum(), greatestMinimum) > 0
+                            ? range.minimum()
+                            : greatestMinimum;
+            leastMaximum = ValueOrder.compare(type, range.maximum(), leastMaximum) < 0 ? range.maximum() : leastMaximum;
+            isClustered = ValueOrder.compare(type, greatestMinimum, leastMaximum) > 0;
         }
         bounded &= range.hasBounds();
         if (!bounded) {
@@ -48,6 +61,11 @@ public final class ColumnRangeSummary {
         if (Value.isNull(maximum) || ValueOrder.compare(type, range.maximum(), maximum) > 0) {
             maximum = range.maximum();
         }
+    }
+
+    /** Returns whether the ranges of two parts are disjoint. */
+    public boolean isClustered() {
+        return isClustered;
     }
 
     public Optional<ColumnBounds> findBounds() {

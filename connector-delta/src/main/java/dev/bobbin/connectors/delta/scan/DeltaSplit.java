@@ -8,6 +8,9 @@ import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.formats.text.RowRange;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.scan.ColumnRange;
+import dev.bobbin.spi.scan.EmptySource;
+import dev.bobbin.spi.scan.RangePruner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public record DeltaSplit(
         DeltaFile file, RowRange range, @Nullable Long footerHash) {
     public BatchSource openScan(FileStorage storage, FooterCache footers, DeltaSchema schema, ScanRequest request) {
+        if (!RangePruner.mayMatchSplit(request, column -> ColumnRange.ofConstant(file.findConstant(schema, column)))) {
+            return new EmptySource();
+        }
         FooterCache.CurrentFile current = footers.getCurrentFile(storage, file.entry(), file.modificationMillis());
         if (footerHash != null && footerHash != current.footer().contentHash()) {
             throw new BobbinException(

@@ -9,6 +9,9 @@ import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.formats.text.RowRange;
 import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.scan.ColumnRange;
+import dev.bobbin.spi.scan.EmptySource;
+import dev.bobbin.spi.scan.RangePruner;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -26,6 +29,10 @@ public record HiveSplit(
         SortedMap<String, Value> constants,
         @Nullable PartitionFormat format) {
     public BatchSource openScan(FileStorage storage, FooterCache footers, HiveSchema schema, ScanRequest request) {
+        if (!RangePruner.mayMatchSplit(
+                request, column -> ColumnRange.ofConstant(Optional.ofNullable(constants.get(column.name()))))) {
+            return new EmptySource();
+        }
         HiveFile source = new HiveFile(
                 file,
                 schema.dataColumns(),

@@ -98,6 +98,7 @@ public record CopiedFiles(String key, FileLayout layout, List<ExternalFile> file
                 sizeBytes,
                 partitionValues,
                 List.of(),
+                Collections.emptySortedMap(),
                 List.of(),
                 null,
                 null);

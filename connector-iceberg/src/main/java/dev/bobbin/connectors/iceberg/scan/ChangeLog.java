@@ -29,6 +29,7 @@ import dev.bobbin.spi.io.PlanningSlot;
 import dev.bobbin.spi.split.ListedSplit;
 import dev.bobbin.spi.split.SplitSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -221,6 +222,7 @@ public final class ChangeLog implements TableContents {
                         version.scanner(),
                         constants,
                         List.of(),
+                        Collections.emptySortedMap(),
                         Lists.transform(task.deletes(), SplitPlanner::toDelete),
                         selecting)) {
                     long sizeBytes = split.end() - split.start();

@@ -1,8 +1,13 @@
 package dev.bobbin.connectors.iceberg.scan;
 
+import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.spi.ColumnBounds;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -19,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * library does so for numbers, but takes the days of a promoted date for the units of a timestamp.
  */
 public final class FileBounds {
+    private static final int MAX_KEY_BOUND_BYTES = 64;
+
     private FileBounds() {}
 
     /** Returns {@code bound} in the library's representation of {@code type}, or null if it is absent or outside the type's range. */
@@ -30,6 +37,32 @@ public final class FileBounds {
         TimeUnit unit = type instanceof Types.TimestampNanoType ? TimeUnit.NANOSECONDS : TimeUnit.MICROSECONDS;
         long saturated = unit.convert(epochDay, TimeUnit.DAYS);
         return saturated == Long.MIN_VALUE || saturated == Long.MAX_VALUE ? null : saturated;
+    }
+
+    /** Returns the bounds of {@code field} in {@code file}, if they are short and ordered as SQL orders the values. */
+    static Optional<ColumnBounds> findKeyBounds(DataFile file, Types.NestedField field) {
+        Value minimum = decodeKeyBound(field, file.lowerBounds());
+        Value maximum = decodeKeyBound(field, file.upperBounds());
+        return Value.isNull(minimum) || Value.isNull(maximum)
+                ? Optional.empty()
+                : Optional.of(new ColumnBounds(minimum, maximum));
+    }
+
+    private static Value decodeKeyBound(Types.NestedField field, @Nullable Map<Integer, ByteBuffer> bounds) {
+        ByteBuffer bound = bounds == null ? null : bounds.get(field.fieldId());
+        if (bound == null || bound.remaining() > MAX_KEY_BOUND_BYTES) {
+            return Value.NULL;
+        }
+        return switch (field.type().typeId()) {
+            case INTEGER, LONG, DECIMAL, DATE, TIMESTAMP, TIMESTAMP_NANO ->
+                IcebergTypes.toValue(IcebergTypes.toType(field.type()), decodeBound(field.type(), bound));
+            case STRING -> {
+                // A replacement character may stand for any bytes that are not UTF-8.
+                String text = StandardCharsets.UTF_8.decode(bound.duplicate()).toString();
+                yield text.contains("\uFFFD") ? Value.NULL : Value.of(text);
+            }
+            default -> Value.NULL;
+        };
     }
 
     /** Describes the file of {@code task} for the library's metrics evaluators, with bounds in the types of the task's schema. */

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -23,6 +24,7 @@ record FilePlanner(
         ManifestScanner manifests,
         ManifestScanner.PreparedScan scan,
         Predicate<String> includesFile,
+        Set<Integer> keyFieldIds,
         Consumer<List<DataFile>> batchObserver) {
     private static final int MIN_GROUP_FILE_COUNT = 10_000;
 
@@ -86,7 +88,7 @@ record FilePlanner(
             if (includesFile.test(task.file().location())) {
                 files.add(new PlannedFiles.FileSplits(
                         task.file().recordCount(),
-                        SplitPlanner.createSplits(schema, task, manifests),
+                        SplitPlanner.createSplits(schema, task, manifests, keyFieldIds),
                         FileBucket.listBuckets(task)));
                 batch.add(task.file());
                 if (batch.size() == FILES_PER_BATCH) {

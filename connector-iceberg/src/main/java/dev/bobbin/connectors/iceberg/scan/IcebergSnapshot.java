@@ -30,6 +30,7 @@ import dev.bobbin.spi.FilterResult;
 import dev.bobbin.spi.HiddenColumns;
 import dev.bobbin.spi.StoredTable;
 import dev.bobbin.spi.TableContents;
+import dev.bobbin.spi.TableDescription.OriginalName;
 import dev.bobbin.spi.io.PlanningSlot;
 import dev.bobbin.spi.scan.ColumnRange;
 import dev.bobbin.spi.scan.PartitionPruner;
@@ -57,6 +58,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -99,6 +101,12 @@ public final class IcebergSnapshot implements TableContents {
             .weigher((ManifestSelection key, IcebergSnapshot _) ->
                     Ints.saturatedCast(SELECTION_WEIGHT + key.countFiles()))
             .build();
+    /** All files, with the bounds of some fields. */
+    private final Cache<Set<Integer>, PlannedFiles> filesByKeyFieldIds = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_FILE_COUNT)
+            .weigher((Set<Integer> _, PlannedFiles files) -> files.fileCount())
+            .build();
+
     private final TableMetadata metadata;
     private final SnapshotDescriptor descriptor;
     private final Schema schema;
@@ -360,6 +368,12 @@ public final class IcebergSnapshot implements TableContents {
 
     @Override
     public SplitSource openSplitSource(Session session, List<Column> scannedColumns, Expression filter) {
+        return openSplitSource(session, scannedColumns, filter, Set.of());
+    }
+
+    @Override
+    public SplitSource openSplitSource(
+            Session session, List<Column> scannedColumns, Expression filter, Set<Column> keyColumns) {
         PartitionPruner pruner = new PartitionPruner(filter, session);
         List<Integer> fieldIds = scannedColumns.stream()
                 .map(column -> descriptor.getField(column).fieldId())
@@ -368,11 +382,22 @@ public final class IcebergSnapshot implements TableContents {
                 .translateFilter(filter);
         double readFraction = estimateReadFraction(fieldIds);
 
-        // The files of a filtered scan take as much heap as their splits, so they count too.
-        CompletableFuture<PlannedFiles> plannedFiles = translated.op() == Operation.TRUE
-                ? CompletableFuture.completedFuture(summary.get().files())
-                : SplitListing.loadInBackground(
-                        () -> planFiles(translated, false, _ -> {}, SplitListing::reportSplits));
+        Set<Integer> keyFieldIds = selectBoundedFields(keyColumns);
+        boolean isFiltered = translated.op() != Operation.TRUE;
+        PlannedFiles cached = isFiltered
+                ? null
+                : keyFieldIds.isEmpty() ? summary.get().files() : filesByKeyFieldIds.getIfPresent(keyFieldIds);
+        CompletableFuture<PlannedFiles> plannedFiles = cached != null
+                ? CompletableFuture.completedFuture(cached)
+                : SplitListing.loadInBackground(() -> {
+                    // These files take as much heap as their splits, so they count too.
+                    PlannedFiles files = planFiles(
+                            translated, !keyFieldIds.isEmpty(), keyFieldIds, _ -> {}, SplitListing::reportSplits);
+                    if (!isFiltered) {
+                        filesByKeyFieldIds.put(keyFieldIds, files);
+                    }
+                    return files;
+                });
         return SplitSource.afterLoad(
                 plannedFiles,
                 files -> SplitPacker.packIfMany(
@@ -380,6 +405,20 @@ public final class IcebergSnapshot implements TableContents {
                                 .flatMap(block -> block.listSplits(pruner, fieldIds, readFraction).stream()),
                         files.countSplits(),
                         files.sumSizeBytes()));
+    }
+
+    /**
+     * Returns the fields whose bounds justify reading the manifests again. A table with a name mapping has none, since the bounds of an
+     * import count only after all of its footers have been read.
+     */
+    private Set<Integer> selectBoundedFields(Set<Column> keyColumns) {
+        return keyColumns.stream()
+                .filter(column -> descriptor.nameMappingJson() == null
+                        && columns.contains(column)
+                        && !isPathColumn(column)
+                        && requireNonNull(summary.get().ranges().get(column)).isClustered())
+                .map(column -> descriptor.getField(column).fieldId())
+                .collect(Collectors.toSet());
     }
 
     /** Returns the share of the table's bytes that these top-level fields have, or 1 if that is unknown. */
@@ -399,12 +438,13 @@ public final class IcebergSnapshot implements TableContents {
     private PlannedFiles planFiles(
             org.apache.iceberg.expressions.Expression filter,
             boolean includesStatistics,
+            Set<Integer> keyFieldIds,
             Consumer<List<DataFile>> batchObserver,
             IntConsumer fileCountListener) {
         return readManifests(() -> {
             ManifestSelection scanned = Objects.requireNonNullElseGet(selection, manifests::listManifests);
             ManifestScanner.PreparedScan scan = manifests.prepareScan(scanned, filter, includesStatistics);
-            return new FilePlanner(schema, manifests, scan, includesFile, batchObserver)
+            return new FilePlanner(schema, manifests, scan, includesFile, keyFieldIds, batchObserver)
                     .planFiles(scanned, fileCountListener);
         });
     }
@@ -417,7 +457,7 @@ public final class IcebergSnapshot implements TableContents {
             sumColumnSizes(batch).forEach((id, sizeBytes) -> storedBytes.merge(id, sizeBytes, Long::sum));
             addMetricsInParallel(ranges, batch);
         };
-        PlannedFiles files = planFiles(Expressions.alwaysTrue(), true, summarizer, _ -> {});
+        PlannedFiles files = planFiles(Expressions.alwaysTrue(), true, Set.of(), summarizer, _ -> {});
         return new Summary(
                 files,
                 ranges,

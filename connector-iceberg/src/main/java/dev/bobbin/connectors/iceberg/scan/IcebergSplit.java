@@ -5,6 +5,8 @@ import dev.bobbin.connectors.iceberg.ImportedName;
 import dev.bobbin.connectors.iceberg.ReusedNames;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.spi.ColumnBounds;
+import dev.bobbin.spi.scan.ColumnRange;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param fieldSizes from {@link ReusedNames#sumFieldSizes}
  * @param partitionValues by the ID of the source field, for identity partitions
  * @param omittedFieldIds the source fields whose values are too long for {@code partitionValues}
+ * @param keyBounds by field ID, the file's bounds of the columns that runtime filters may test
  * @param deletes null if there are too many
  * @param lineage null if the file has no row IDs
  * @param selectingDeletes if not null, the split has only the rows at the positions that these delete
@@ -35,6 +38,7 @@ public record IcebergSplit(
         long end,
         SortedMap<Integer, Value> partitionValues,
         List<Integer> omittedFieldIds,
+        SortedMap<Integer, ColumnBounds> keyBounds,
         @Nullable List<Delete> deletes,
         @Nullable Lineage lineage,
         @Nullable List<Delete> selectingDeletes) {
@@ -63,6 +67,7 @@ public record IcebergSplit(
                 end,
                 partitionValues,
                 omittedFieldIds,
+                keyBounds,
                 deletes,
                 lineage,
                 selectingDeletes);
@@ -74,5 +79,13 @@ public record IcebergSplit(
                 fieldId == MetadataColumns.FILE_PATH.fieldId()
                         ? Value.of(file.location())
                         : partitionValues.get(fieldId));
+    }
+
+    /** Returns what the split tells about the values of a field in the file. */
+    ColumnRange getRange(int fieldId) {
+        ColumnBounds bounds = keyBounds.get(fieldId);
+        return bounds == null
+                ? ColumnRange.ofConstant(findConstant(fieldId))
+                : new ColumnRange(bounds.minimum(), bounds.maximum(), true, true);
     }
 }

@@ -5,10 +5,12 @@ import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.spi.ColumnBounds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
@@ -28,6 +30,12 @@ final class SplitPlanner {
     private SplitPlanner() {}
 
     static List<IcebergSplit> createSplits(Schema schema, FileScanTask task, ManifestScanner manifests) {
+        return createSplits(schema, task, manifests, Set.of());
+    }
+
+    /** @param keyFieldIds those for {@link IcebergSplit#keyBounds}; the file of {@code task} then has its statistics */
+    static List<IcebergSplit> createSplits(
+            Schema schema, FileScanTask task, ManifestScanner manifests, Set<Integer> keyFieldIds) {
         SortedMap<Integer, Value> partitionValues = IcebergTypes.getIdentityValues(schema, task);
         List<Integer> omittedFieldIds = List.copyOf(Maps.filterValues(
                         partitionValues,
@@ -38,7 +46,14 @@ final class SplitPlanner {
         List<IcebergSplit.Delete> deletes = task.deletes().size() > MAX_DELETE_COUNT
                 ? null
                 : task.deletes().stream().map(SplitPlanner::toDelete).toList();
-        return divideFile(task.file(), manifests, partitionValues, omittedFieldIds, deletes, null);
+        SortedMap<Integer, ColumnBounds> keyBounds = new TreeMap<>();
+        for (int id : keyFieldIds) {
+            if (!partitionValues.containsKey(id) && manifests.hasReliableMetrics(task.file(), Set.of(id))) {
+                FileBounds.findKeyBounds(task.file(), schema.findField(id))
+                        .ifPresent(bounds -> keyBounds.put(id, bounds));
+            }
+        }
+        return divideFile(task.file(), manifests, partitionValues, omittedFieldIds, keyBounds, deletes, null);
     }
 
     static List<IcebergSplit> divideFile(
@@ -46,6 +61,7 @@ final class SplitPlanner {
             ManifestScanner manifests,
             SortedMap<Integer, Value> partitionValues,
             List<Integer> omittedFieldIds,
+            SortedMap<Integer, ColumnBounds> keyBounds,
             @Nullable List<IcebergSplit.Delete> deletes,
             @Nullable List<IcebergSplit.Delete> selectingDeletes) {
         FileEntry entry = toEntry(file, COLUMNAR_FORMATS);
@@ -69,6 +85,7 @@ final class SplitPlanner {
                     end,
                     partitionValues,
                     omittedFieldIds,
+                    keyBounds,
                     deletes,
                     file.firstRowId() == null
                             ? null

@@ -17,6 +17,8 @@ import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.spi.HiddenColumns;
 import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.scan.EmptySource;
+import dev.bobbin.spi.scan.RangePruner;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,10 @@ public final class SplitReader {
     }
 
     public BatchSource openSplit(SnapshotDescriptor snapshot, IcebergSplit split, ScanRequest request) {
+        if (!RangePruner.mayMatchSplit(
+                request, column -> split.getRange(snapshot.getField(column).fieldId()))) {
+            return new EmptySource();
+        }
         FooterCache.CurrentFile file = footers.getCurrentFile(storage, split.file(), split.importId());
         ParquetFooter footer = file.footer();
         List<IcebergSplit.Delete> deletes = split.deletes() != null

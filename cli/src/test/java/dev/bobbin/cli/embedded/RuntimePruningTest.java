@@ -1,0 +1,169 @@
+package dev.bobbin.cli.embedded;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.plan.stage.PlanningLimits;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares statements with the same ones on a runner whose shared memory is too small for runtime filters. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class RuntimePruningTest {
+    private static final Session SESSION = Session.of("test", "lake", "s", 0);
+    /** 40 days, each with its own range of every column but {@code amount}, and some nulls. */
+    private static final String EVENTS = """
+            SELECT i AS id, CAST(i / 4000 AS integer) AS day_key, date_add('day', i / 4000, DATE '2024-01-15') AS day,
+                if(i % 97 > 0, CAST(from_unixtime(i, 'UTC') AS timestamp(6) with time zone)) AS created,
+                format('%s%03d', if(i / 4000 = 20, 'é', 'r'), i / 4000) AS region, CAST(i AS decimal(20, 2)) AS price, i * 7919 % 1009 AS amount
+            FROM TABLE(sequence(0, 159999)) t(i)""";
+
+    private LocalQueryRunner runner;
+    private LocalQueryRunner referenceRunner;
+
+    @BeforeAll
+    void createTables(@TempDir Path directory) throws IOException {
+        Catalogs catalogs = CatalogLoader.load(Configuration.of(
+                Map.of("catalog.lake.type", "iceberg", "catalog.lake.location", directory.toString())));
+        runner = new LocalQueryRunner(catalogs, new PlanningLimits(2, 1, 256 << 20, 512 << 20));
+        referenceRunner = new LocalQueryRunner(catalogs, new PlanningLimits(4, 2, 256 << 20, 1));
+        executeAll("CREATE SCHEMA s");
+        for (String table : List.of("events", "damaged")) {
+            executeAll("CREATE TABLE %s WITH (partitioning = ARRAY['day(day)', 'day_key']) AS %s"
+                    .formatted(table, EVENTS));
+        }
+        executeAll(
+                "CREATE TABLE picks AS SELECT *, CAST(day_key AS bigint) AS wide_key FROM events WHERE id IN (5, 6, 159000)",
+                "CREATE TABLE loads AS SELECT * FROM events WHERE id = 157000");
+        // Planning samples the table once. Afterwards, a statement fails if it opens a file between the first and the
+        // last day.
+        executeAll(
+                "EXPLAIN SELECT * FROM damaged JOIN events USING (id, day_key, day, created, region, price, amount)");
+        for (List<Value> row : runner.execute(
+                        "SELECT DISTINCT \"$path\" FROM damaged WHERE day_key BETWEEN 1 AND 37", SESSION)
+                .rows()) {
+            Files.delete(Path.of(row.getFirst().toString().replaceFirst("^file:", "")));
+        }
+    }
+
+    @AfterAll
+    void closeRunners() {
+        runner.close();
+        referenceRunner.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id IN (SELECT id FROM picks)",
+                "day IN (SELECT day FROM picks)",
+                "day_key IN (SELECT day_key FROM picks)",
+                "day_key IN (SELECT wide_key FROM picks)",
+                "created IN (SELECT created FROM picks)",
+                "region IN (SELECT region FROM picks)",
+                "price IN (SELECT price FROM picks)",
+                "day >= (SELECT max(day) FROM loads)",
+                "(SELECT min(id) FROM picks) > id",
+                "day_key > (SELECT max(wide_key) - 1 FROM picks)",
+                "day BETWEEN (SELECT max(day) FROM loads) AND (SELECT max(day) FROM loads) + INTERVAL '1' DAY",
+                "created > (SELECT max(created) FROM loads) - INTERVAL '1' MINUTE",
+            })
+    void opensOnlyTheFilesThatCanMatch(String condition) {
+        String query = "SELECT count(*), sum(amount) FROM %s WHERE " + condition;
+
+        assertThat(runner.execute(query.formatted("damaged"), SESSION).rows())
+                .isEqualTo(referenceRunner
+                        .execute(query.formatted("events"), SESSION)
+                        .rows());
+        assertThatThrownBy(() -> referenceRunner.execute(query.formatted("damaged"), SESSION))
+                .hasMessageContaining(".parquet");
+    }
+
+    @Test
+    void raisesTheErrorOfABound() {
+        assertThatThrownBy(() -> runner.execute(
+                        "SELECT count(*) FROM events WHERE id > 1000000 / ((SELECT min(id) FROM picks) - 5)", SESSION))
+                .hasMessageContaining("Division by zero");
+    }
+
+    @Test
+    void randomQueriesReturnTheSameRows() {
+        Random random = new Random(1);
+        List<String> columns = List.of("id", "day_key", "CAST(day_key AS bigint)", "day", "created", "region", "price");
+        for (int index = 0; index < 60; index++) {
+            String column = columns.get(random.nextInt(columns.size()));
+            String keys = "FROM events WHERE id IN (%d, %d, %d)"
+                    .formatted(
+                            random.nextInt(200_000),
+                            97 * random.nextInt(2000),
+                            4000 * random.nextInt(50) - random.nextInt(2));
+            String comparison = List.of("<", "<=", ">", ">=").get(random.nextInt(4));
+            String input = List.of(
+                            "events",
+                            "(SELECT %s, sum(amount) AS amount FROM events GROUP BY 1)"
+                                    .formatted(column.replaceAll("CAST.(\\w+).*", "$1")))
+                    .get(random.nextInt(2));
+            String condition = switch (random.nextInt(4)) {
+                case 0 -> "%s IN (SELECT %s %s)".formatted(column, column, keys);
+                case 1 -> "%s %s (SELECT max(%s) %s)".formatted(column, comparison, column, keys);
+                case 2 -> "NOT ((SELECT min(%s) %s) %s %s)".formatted(column, keys, comparison, column);
+                default ->
+                    "EXISTS (SELECT 1 FROM (SELECT %s AS bound %s) WHERE bound %s %s)"
+                            .formatted(column, keys, comparison, column);
+            };
+            String query = "SELECT count(*), sum(amount) FROM %s WHERE %s".formatted(input, condition);
+
+            assertThat(runner.execute(query, SESSION).rows())
+                    .as(query)
+                    .isEqualTo(referenceRunner.execute(query, SESSION).rows());
+        }
+    }
+
+    @Test
+    void changesTheSameRowsAfterTheTableHasEvolved() {
+        List<List<List<Value>>> results = new ArrayList<>();
+        for (LocalQueryRunner changingRunner : List.of(runner, referenceRunner)) {
+            Stream.of(
+                            "CREATE OR REPLACE TABLE target WITH (partitioning = ARRAY['day_key']) AS SELECT * FROM events WHERE id < 120000",
+                            "ALTER TABLE target ALTER COLUMN day_key SET DATA TYPE bigint",
+                            "ALTER TABLE target SET PROPERTIES partitioning = ARRAY['month(day)']",
+                            "ALTER TABLE target RENAME COLUMN id TO old_id",
+                            "ALTER TABLE target ADD COLUMN id bigint",
+                            "INSERT INTO target SELECT -id, day_key, day, created, region, price, amount, id FROM events WHERE id >= 120000",
+                            "DELETE FROM target WHERE old_id IN (SELECT id FROM picks)",
+                            "UPDATE target SET amount = -1 WHERE created > (SELECT max(created) FROM loads)",
+                            """
+                            MERGE INTO target t USING picks p ON t.day_key = p.day_key AND t.id = p.id
+                            WHEN MATCHED THEN UPDATE SET amount = -2 WHEN NOT MATCHED THEN INSERT (id, day) VALUES (p.id, p.day)""",
+                            "DELETE FROM target WHERE region IN (SELECT region FROM events WHERE id IN (4000, 80000))")
+                    .forEach(sql -> changingRunner.execute(sql, SESSION));
+            results.add(runner.execute("SELECT count(*), checksum((id, old_id, day_key, amount)) FROM target", SESSION)
+                    .rows());
+        }
+
+        assertThat(results.getFirst()).isEqualTo(results.getLast());
+        assertThat(results.getFirst().getFirst().getFirst()).isEqualTo(Value.of(152_000));
+    }
+
+    private void executeAll(String... statements) {
+        Stream.of(statements).forEach(sql -> runner.execute(sql, SESSION));
+    }
+}
