@@ -42,6 +42,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Cardinality estimates](cardinality-estimates.md)
 - [Statistics without ANALYZE](table-statistics.md)
 - [Stage planning](stage-planning.md)
+- [Pruning by what a query learns](runtime-pruning.md)
 - [Stage shapes, broadcasts and saved filters](stage-shapes.md)
 - [Logical rewrites that shuffle less](shuffling-less.md)
 - [Aggregating before joins](eager-aggregation.md)

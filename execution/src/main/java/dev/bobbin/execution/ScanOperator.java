@@ -20,6 +20,7 @@ import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.DeferredColumns;
+import dev.bobbin.spi.FieldColumns;
 import dev.bobbin.spi.ScanFilter;
 import dev.bobbin.spi.ScanProgressListener;
 import dev.bobbin.spi.ScanRequest;
@@ -55,14 +56,15 @@ public final class ScanOperator {
                 .toList());
         boolean fullyPushed = volatilePredicate.equals(Expression.TRUE);
         ScanRequest request = new ScanRequest(
-                DeferredColumns.listStoredColumns(scan.columns()),
+                FieldColumns.listNarrowRows(DeferredColumns.listStoredColumns(scan.columns())),
                 fullyPushed
                         ? scan.outputColumns()
                         : IntStream.range(0, scan.columns().size()).boxed().toList(),
                 createFilters(scan, pushedConjuncts, runtimeFilters, task),
                 createPruningPredicate(scan, pushedConjuncts, runtimeFilters),
                 yieldHook,
-                DeferredColumns.mapFlagsToValues(scan.columns()));
+                DeferredColumns.mapFlagsToValues(scan.columns()),
+                FieldColumns.indexFields(scan.columns()));
         checkState(
                 request.filters().stream()
                         .flatMap(filter -> filter.columns().stream())

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
  * @param progressListener the scan calls it at least once for each batch of input, also if no row passes; it may block or throw
  * @param valueColumnsByFlag for each flag of a {@linkplain DeferredColumns deferred column}, its value; both are indexes into {@code columns}, which
  *     has the stored column at each. No filter or predicate reads them.
+ * @param fieldsByColumn the {@linkplain FieldColumns field} that the scan returns and filters in place of the row at each index of {@code columns}
  */
 public record ScanRequest(
         List<Column> columns,
@@ -22,15 +23,16 @@ public record ScanRequest(
         List<ScanFilter> filters,
         Expression pruningPredicate,
         ScanProgressListener progressListener,
-        Map<Integer, Integer> valueColumnsByFlag) {
-    /** Creates a request without deferred columns. */
+        Map<Integer, Integer> valueColumnsByFlag,
+        Map<Integer, Column> fieldsByColumn) {
+    /** Creates a request without deferred columns and fields. */
     public ScanRequest(
             List<Column> columns,
             List<Integer> outputColumns,
             List<ScanFilter> filters,
             Expression pruningPredicate,
             ScanProgressListener progressListener) {
-        this(columns, outputColumns, filters, pruningPredicate, progressListener, Map.of());
+        this(columns, outputColumns, filters, pruningPredicate, progressListener, Map.of(), Map.of());
     }
 
     /** Returns a request for every row of {@code columns}. */
@@ -42,11 +44,18 @@ public record ScanRequest(
     /** @param newColumns starts with {@link #columns} */
     public ScanRequest withFilters(List<Column> newColumns, List<ScanFilter> newFilters) {
         return new ScanRequest(
-                newColumns, outputColumns, newFilters, pruningPredicate, progressListener, valueColumnsByFlag);
+                newColumns,
+                outputColumns,
+                newFilters,
+                pruningPredicate,
+                progressListener,
+                valueColumnsByFlag,
+                fieldsByColumn);
     }
 
     public ScanRequest withProgressListener(ScanProgressListener listener) {
-        return new ScanRequest(columns, outputColumns, filters, pruningPredicate, listener, valueColumnsByFlag);
+        return new ScanRequest(
+                columns, outputColumns, filters, pruningPredicate, listener, valueColumnsByFlag, fieldsByColumn);
     }
 
     public boolean isDeferred(int column) {

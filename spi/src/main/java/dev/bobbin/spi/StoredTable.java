@@ -1,10 +1,13 @@
 package dev.bobbin.spi;
 
+import com.google.common.collect.Iterables;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.core.vector.Vector;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.spi.TableDescription.OriginalName;
@@ -43,7 +46,23 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
 
     @Override
     public boolean canRefuseValues(Column column) {
-        return !DeferredColumns.isDeferred(column) && contents.canRefuseValues(column);
+        return !DeferredColumns.isDeferred(column) && contents.canRefuseValues(getTableColumn(column));
+    }
+
+    @Override
+    public Optional<Column> findFieldColumn(Column row, int index) {
+        return contents.canReadFields() && !DeferredColumns.isDeferred(row)
+                ? FieldColumns.findField(row, index)
+                : Optional.empty();
+    }
+
+    /** Returns the column that contains a {@linkplain FieldColumns field}, and any other column itself. */
+    private Column getTableColumn(Column column) {
+        if (!FieldColumns.isField(column)) {
+            return column;
+        }
+        String name = FieldColumns.getPath(column).getFirst();
+        return Iterables.find(getColumns(), candidate -> candidate.name().equals(name));
     }
 
     @Override
@@ -53,7 +72,7 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
 
     @Override
     public boolean isPathColumn(Column column) {
-        return !DeferredColumns.isDeferred(column) && contents.isPathColumn(column);
+        return !DeferredColumns.isDeferred(column) && contents.isPathColumn(getTableColumn(column));
     }
 
     @Override
@@ -78,6 +97,7 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
 
     @Override
     public ColumnStatistics getColumnStatistics(Column column) {
+
         return DeferredColumns.isFlag(column)
                 ? new ColumnStatistics(1, 0, 1, Value.NULL, Value.NULL)
                 : contents.getColumnStatistics(DeferredColumns.getStoredColumn(column));
@@ -85,7 +105,9 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
 
     @Override
     public Optional<ColumnBounds> findColumnBounds(Column column) {
-        return DeferredColumns.isDeferred(column) ? Optional.empty() : contents.findColumnBounds(column);
+        return DeferredColumns.isDeferred(column) || FieldColumns.isField(column)
+                ? Optional.empty()
+                : contents.findColumnBounds(column);
     }
 
     @Override
@@ -105,9 +127,16 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
 
     @Override
     public Batch getSample(List<Column> columns) {
-        return columns.stream().anyMatch(DeferredColumns::isDeferred)
-                ? TableDescription.createEmptySample(columns)
-                : contents.getSample(columns);
+        if (columns.stream().anyMatch(DeferredColumns::isDeferred)) {
+            return TableDescription.createEmptySample(columns);
+        }
+        List<Column> tableColumns = columns.stream().map(this::getTableColumn).toList();
+        Batch sample = contents.getSample(tableColumns);
+        Vector[] vectors = sample.columns().clone();
+        FieldColumns.indexFields(columns)
+                .forEach((index, field) -> vectors[index] =
+                        FieldColumns.extractField(field, tableColumns.get(index).type(), vectors[index]));
+        return new Batch(sample.rowCount(), vectors);
     }
 
     @Override
@@ -133,6 +162,15 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
 
     @Override
     public SplitSource openSplitSource(List<Column> columns, Expression filter, Set<Column> keyColumns) {
-        return contents.openSplitSource(session, DeferredColumns.listStoredColumns(columns), filter, keyColumns);
+        List<Expression> conjuncts = Expressions.splitConjuncts(filter);
+        List<Expression> retained = conjuncts.stream()
+                .filter(conjunct -> Expressions.getReferencedColumns(conjunct).stream()
+                        .noneMatch(index -> FieldColumns.isField(columns.get(index))))
+                .toList();
+        return contents.openSplitSource(
+                session,
+                FieldColumns.listNarrowRows(DeferredColumns.listStoredColumns(columns)),
+                retained.size() == conjuncts.size() ? filter : Expressions.combineConjuncts(retained),
+                keyColumns);
     }
 }

@@ -64,6 +64,11 @@ public interface Table extends TableDescription {
         return this;
     }
 
+    /** Returns a column with only the field {@code index} of {@code row}, which is a column of the table or a result of this method. It has a sample, but no statistics. */
+    default Optional<Column> findFieldColumn(Column row, int index) {
+        return Optional.empty();
+    }
+
     /** Applies those conjuncts that the connector evaluates exactly as the engine does, and without an error. */
     default Optional<FilterResult<Table>> applyFilter(Pushdown.Selection filter) {
         return Optional.empty();

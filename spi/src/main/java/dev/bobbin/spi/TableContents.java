@@ -20,6 +20,11 @@ public interface TableContents extends TableDescription {
         return openSplitSource(session, columns, filter);
     }
 
+    /** Returns whether scans honor {@link ScanRequest#fieldsByColumn}. */
+    default boolean canReadFields() {
+        return false;
+    }
+
     /** See {@link Table#verifyOrders}. */
     default TableContents verifyOrders(Set<ColumnPart> parts) {
         return this;

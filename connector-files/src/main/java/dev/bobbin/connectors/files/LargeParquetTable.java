@@ -187,6 +187,11 @@ final class LargeParquetTable implements TableContents, ColumnarTable {
     }
 
     @Override
+    public boolean canReadFields() {
+        return true;
+    }
+
+    @Override
     public SplitSource openSplitSource(Session session, List<Column> columns, Expression filter) {
         TableDirectory directory = schema.directory();
         unreadableFiles.requirePruned(directory, new PartitionPruner(filter, session), columns);

@@ -213,6 +213,11 @@ final class ParquetTable extends CountedTable implements TableContents, Columnar
     }
 
     @Override
+    public boolean canReadFields() {
+        return true;
+    }
+
+    @Override
     public SplitSource openSplitSource(Session session, List<Column> scannedColumns, Expression filter) {
         PartitionPruner partitionPruner = new PartitionPruner(filter, session);
         unreadableFiles.requirePruned(directory, partitionPruner, scannedColumns);

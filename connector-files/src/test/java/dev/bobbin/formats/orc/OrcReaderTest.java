@@ -15,6 +15,7 @@ import dev.bobbin.core.vector.ValueOrder;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.FieldColumns;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
 import dev.bobbin.testkit.Scans;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -261,12 +263,53 @@ class OrcReaderTest {
         List<List<Value>> flaggedRows = Scans.readRows(
                 catalog,
                 table,
-                new ScanRequest(List.of(time, time), List.of(0, 1), List.of(), Expression.TRUE, _ -> {}, Map.of(1, 0)));
+                new ScanRequest(
+                        List.of(time, time),
+                        List.of(0, 1),
+                        List.of(),
+                        Expression.TRUE,
+                        _ -> {},
+                        Map.of(1, 0),
+                        Map.of()));
         assertSameRows(
                 flaggedRows,
                 IntStream.range(0, rows.size())
                         .mapToObj(id -> List.<Value>of(Value.of(id == 15_000 ? 0 : id), Value.of(id == 15_000)))
                         .toList());
+    }
+
+    @Test
+    void readsOneFieldOfANestedRow() throws IOException {
+        IntFunction<Value> getLeaf = id -> id % 3 == 0 || id % 5 == 0 || id % 7 == 0 ? Value.NULL : Value.of(id);
+        List<List<Value>> rows = IntStream.range(0, 5000)
+                .mapToObj(id -> {
+                    Value inner =
+                            id % 5 == 0 ? Value.NULL : new Value.RowValue(List.of(Value.of("text"), getLeaf.apply(id)));
+                    return List.of(id % 3 == 0 ? Value.NULL : new Value.RowValue(List.of(Value.of(-id), inner)));
+                })
+                .toList();
+        OrcFiles.writeFile(
+                root.resolve("s/t/a.orc"), "struct<r:struct<a:bigint,b:struct<c:string,d:bigint>>>", Map.of(), rows);
+        Catalog catalog = Scans.createFilesCatalog(root);
+        Table table = Scans.getTable(catalog, "s", "t");
+        List<Column> fields = List.of(table.findFieldColumn(table.getColumns().getFirst(), 1)
+                .flatMap(inner -> table.findFieldColumn(inner, 1))
+                .orElseThrow());
+        ScanRequest request = new ScanRequest(
+                FieldColumns.listNarrowRows(fields),
+                List.of(0),
+                List.of(),
+                Expression.TRUE,
+                _ -> {},
+                Map.of(),
+                FieldColumns.indexFields(fields));
+
+        assertSameRows(
+                Scans.readRows(catalog.openSplit(
+                        table.getHandle(),
+                        table.listSplits(fields, Expression.TRUE).getFirst(),
+                        request)),
+                IntStream.range(0, 5000).mapToObj(getLeaf).map(List::of).toList());
     }
 
     /** The writer of hive-exec 3.1.3 wrote the file, with proleptic values and without a calendar. */

@@ -346,7 +346,8 @@ class HiveCatalogTest {
         assertThat(Scans.readRows(
                         catalog,
                         table,
-                        new ScanRequest(columns, List.of(0, 2), List.of(), Expression.TRUE, _ -> {}, Map.of(2, 1))))
+                        new ScanRequest(
+                                columns, List.of(0, 2), List.of(), Expression.TRUE, _ -> {}, Map.of(2, 1), Map.of())))
                 .containsExactly(List.of(Value.of(1), Value.of(true)), List.of(Value.of(2), Value.of(false)));
     }
 

@@ -1,6 +1,9 @@
 package dev.bobbin.formats.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.spi.scan.ColumnRange;
 import java.util.Optional;
@@ -44,7 +47,7 @@ public sealed interface ColumnBinding {
         };
     }
 
-    /** Returns the stored size of the column in {@code rowGroup}. For a nested column it is that of the whole group. */
+    /** Returns the stored size of the column in {@code rowGroup}. For a list or a map it is that of the whole group. */
     default long getMaxSizeBytes(ParquetFooter.RowGroup rowGroup) {
         return switch (this) {
             case Constant _, RowPosition _ -> 0;
@@ -52,6 +55,17 @@ public sealed interface ColumnBinding {
                 inherited.stored() == null ? 0 : inherited.stored().getMaxSizeBytes(rowGroup);
             case Stored(Column _, ParquetField.Primitive field) ->
                 rowGroup.chunks().get(field.leafIndex()).sizeBytes();
+            case Stored(Column(String _, RowType type), ParquetField.Struct struct) ->
+                Math.min(
+                        rowGroup.getSizeBytes(),
+                        type.fields().stream()
+                                .flatMap(field -> struct
+                                        .findField(requireNonNull(field.name()))
+                                        .map(child -> new Stored(
+                                                new Column(child.header().name(), field.type()), child))
+                                        .stream())
+                                .mapToLong(child -> child.getMaxSizeBytes(rowGroup))
+                                .sum());
             case Stored _ -> rowGroup.getSizeBytes();
         };
     }

@@ -9,13 +9,14 @@ import dev.bobbin.formats.parquet.page.ParquetErrors;
 import dev.bobbin.spi.scan.ColumnSource;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a top-level primitive column. A page in which no row is selected is neither read nor decompressed. */
+/** Reads a primitive column outside any list or map. A page in which no row is selected is neither read nor decompressed. */
 final class FlatColumnReader implements ColumnReader {
     /** A batch that spans pages may exceed its target size by this factor. */
     static final int MAX_OVERSHOOT_FACTOR = 4;
 
     private final PageCursor cursor;
     private final Type type;
+    private final int maxLevel;
     private final NullExpander expander;
     private final ScratchArrays scratch = new ScratchArrays();
     private final ScratchArrays crossingScratch = new ScratchArrays();
@@ -25,7 +26,8 @@ final class FlatColumnReader implements ColumnReader {
     /** The rows of the page that its decoders have consumed; they catch up with {@link #pagePosition} on a read. */
     private int decodedRowCount;
 
-    FlatColumnReader(PageCursor cursor, Type type) {
+    FlatColumnReader(PageCursor cursor, Type type, int maxLevel) {
+        this.maxLevel = maxLevel;
         this.cursor = cursor;
         this.type = type;
         expander = new NullExpander(type);
@@ -110,7 +112,7 @@ final class FlatColumnReader implements ColumnReader {
         }
         pagePosition += rowCount;
         decodedRowCount = pagePosition;
-        if (levels == null || levels.skipIfRepeated(1, rowCount)) {
+        if (levels == null || levels.skipIfRepeated(maxLevel, rowCount)) {
             return expander.keepDictionary(cursor.readValues(page, rowCount, rows, count));
         }
         int[] present = scratch.getInts(rowCount);
@@ -145,7 +147,7 @@ final class FlatColumnReader implements ColumnReader {
 
     /** Consumes the levels of {@code rowCount} rows and returns how many of them have a value. */
     private int skipLevels(@Nullable HybridDecoder levels, int rowCount) {
-        if (levels == null || levels.skipIfRepeated(1, rowCount)) {
+        if (levels == null || levels.skipIfRepeated(maxLevel, rowCount)) {
             return rowCount;
         }
         int valueCount = 0;
@@ -156,8 +158,13 @@ final class FlatColumnReader implements ColumnReader {
         return valueCount;
     }
 
-    private static int readLevels(HybridDecoder levels, int[] present, int rowCount) {
+    private int readLevels(HybridDecoder levels, int[] present, int rowCount) {
         levels.read(present, 0, rowCount);
+        if (maxLevel > 1) {
+            for (int i = 0; i < rowCount; i++) {
+                present[i] = Math.max(0, present[i] - maxLevel + 1);
+            }
+        }
         int valueCount = 0;
         int allBits = 0;
         for (int i = 0; i < rowCount; i++) {

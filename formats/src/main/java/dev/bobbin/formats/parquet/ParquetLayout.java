@@ -112,7 +112,7 @@ final class ParquetLayout implements RowGroupLayout {
             if (pages != null) {
                 cursor.enableSeeking(pages, selectBytes(chunk, pages));
             }
-            return new FlatColumnReader(cursor, type);
+            return new FlatColumnReader(cursor, type, primitive.header().definitionLevel());
         }
         return new NestedColumnReader(file, rowGroup, binding.field(), type);
     }

@@ -3,6 +3,7 @@ package dev.bobbin.formats.parquet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Buffers;
@@ -16,6 +17,7 @@ import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.InputFile;
 import dev.bobbin.formats.parquet.page.ParquetErrors;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.FieldColumns;
 import dev.bobbin.spi.ScanFilter;
 import dev.bobbin.spi.ScanProgressListener;
 import dev.bobbin.spi.ScanRequest;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
@@ -42,6 +45,7 @@ public final class RowGroupSource implements ColumnSource {
     private final InputFile file;
     private final ParquetFooter.RowGroup rowGroup;
     private final List<ColumnBinding> bindings;
+    private final Map<Integer, Column> extractedFields;
     private final RowGroupLayout layout;
     private final @Nullable ColumnReader[] readers;
     private final @Nullable FlatVector[] constants;
@@ -66,17 +70,23 @@ public final class RowGroupSource implements ColumnSource {
 
     /** Takes ownership of {@code file}, and closes it with this source. */
     public RowGroupSource(InputFile file, ParquetFooter.RowGroup rowGroup, List<ColumnBinding> bindings) {
-        this(file, rowGroup, bindings, _ -> false, _ -> false, false, Expression.TRUE, _ -> {});
+        this(
+                file,
+                rowGroup,
+                new FieldSelection(bindings, Map.of(), Expression.TRUE),
+                _ -> false,
+                _ -> false,
+                false,
+                _ -> {});
     }
 
     private RowGroupSource(
             InputFile file,
             ParquetFooter.RowGroup rowGroup,
-            List<ColumnBinding> bindings,
+            FieldSelection selection,
             IntPredicate isReadAfterFilters,
             IntPredicate isFlagged,
             boolean isKeyLookup,
-            Expression pruningPredicate,
             ScanProgressListener progressListener) {
         this.progressListener = progressListener;
         this.isKeyLookup = isKeyLookup;
@@ -84,7 +94,8 @@ public final class RowGroupSource implements ColumnSource {
         this.isReadAfterFilters = isReadAfterFilters;
         this.file = file;
         this.rowGroup = rowGroup;
-        this.bindings = bindings;
+        bindings = selection.bindings();
+        extractedFields = selection.extractedFields();
         readers = new ColumnReader[bindings.size()];
         constants = new FlatVector[bindings.size()];
         readerPositions = new long[bindings.size()];
@@ -96,7 +107,7 @@ public final class RowGroupSource implements ColumnSource {
                 .toArray();
         IntPredicate isDeferred = fetches.expectsMatch(!isKeyLookup) ? _ -> false : isReadAfterFilters;
         try {
-            layout = rowGroup.layoutOpener().openLayout(file, rowGroup, bindings, pruningPredicate);
+            layout = rowGroup.layoutOpener().openLayout(file, rowGroup, bindings, selection.pruningPredicate());
             Set<InputFile.Range> ranges = collectByteRanges(isDeferred.negate());
             file.prefetch(List.copyOf(ranges), List.copyOf(Sets.difference(collectByteRanges(isDeferred), ranges)));
         } catch (RuntimeException e) {
@@ -128,9 +139,11 @@ public final class RowGroupSource implements ColumnSource {
     public static BatchSource openScan(
             Supplier<InputFile> fileOpener,
             ParquetFooter.RowGroup rowGroup,
-            List<ColumnBinding> bindings,
+            List<ColumnBinding> rowBindings,
             ScanRequest request) {
-        if (!RangePruner.compile(request.pruningPredicate())
+        FieldSelection selection = FieldSelection.of(rowGroup, rowBindings, request);
+        List<ColumnBinding> bindings = selection.bindings();
+        if (!RangePruner.compile(selection.pruningPredicate())
                 .mayMatch(column -> bindings.get(column).getRange(rowGroup))) {
             return new EmptySource();
         }
@@ -139,16 +152,15 @@ public final class RowGroupSource implements ColumnSource {
         IntPredicate isReadAfterFilters = column -> !request.filters().isEmpty() && !filterColumns.get(column);
         boolean isKeyLookup = filterColumns.stream()
                 .anyMatch(column -> hasManyDistinctValues(rowGroup, bindings.get(column))
-                        && Predicates.findAllowedValues(request.pruningPredicate(), column)
+                        && Predicates.findAllowedValues(selection.pruningPredicate(), column)
                                 .isPresent());
         RowGroupSource source = new RowGroupSource(
                 fileOpener.get(),
                 rowGroup,
-                bindings,
+                selection,
                 isReadAfterFilters,
                 request::isDeferred,
                 isKeyLookup,
-                request.pruningPredicate(),
                 request.progressListener());
         return new FilteringScan(source, source.layout.hasExcludedRows() ? source.addIndexFilter(request) : request);
     }
@@ -253,7 +265,13 @@ public final class RowGroupSource implements ColumnSource {
             }
             case ColumnBinding.RowPosition _ -> getRowPositions(rows, count);
             case ColumnBinding.Inherited inherited -> readInherited(column, inherited, rows, count);
-            case ColumnBinding.Stored stored -> readStored(column, stored, rows, count);
+            case ColumnBinding.Stored stored -> {
+                Vector values = readStored(column, stored, rows, count);
+                Column field = extractedFields.get(column);
+                yield field == null
+                        ? values
+                        : FieldColumns.extractField(field, stored.column().type(), values);
+            }
         };
     }
 

@@ -1,27 +1,21 @@
 package dev.bobbin.planner.adaptive;
 
-import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
-import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.Join;
+import dev.bobbin.plan.node.JoinBound;
 import dev.bobbin.plan.node.JoinKey;
 import dev.bobbin.plan.node.JoinType;
 import dev.bobbin.plan.node.RuntimeFilter;
+import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.spi.scan.RangePruner;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 
 /** The runtime filters that pass through a join to each of its inputs. */
 record JoinFilters(List<PushedFilter> left, List<PushedFilter> right) {
-    private static final Map<String, Boolean> FIRST_IS_GREATER = Map.of(
-            Operators.GREATER_THAN, true,
-            Operators.GREATER_THAN_OR_EQUAL, true,
-            Operators.LESS_THAN, false,
-            Operators.LESS_THAN_OR_EQUAL, false);
-
     static JoinFilters of(Join join, List<PushedFilter> outputFilters) {
         JoinType type = join.type();
         int leftCount = join.left().getOutputTypes().size();
@@ -68,45 +62,29 @@ record JoinFilters(List<PushedFilter> left, List<PushedFilter> right) {
                     .forEach(key -> filters.add(new PushedFilter(
                             key.leftColumn(), keysByRightColumn.apply(key.rightColumn()), true, null)));
             if (join.keys().isEmpty()) {
-                Expressions.splitConjuncts(join.filter())
-                        .forEach(conjunct -> addBound(join, conjunct, keysByRightColumn, filters));
+                join.bounds()
+                        .forEach(bound -> findFilter(bound, keysByRightColumn).ifPresent(filters::add));
             }
         }
         return filters;
     }
 
-    /** Adds a filter if {@code conjunct} compares a left column with a value of the right input, such as a scalar sub-query. */
-    private static void addBound(
-            Join join,
-            Expression conjunct,
-            IntFunction<PushedFilter.Keys> keysByRightColumn,
-            List<PushedFilter> filters) {
-        if (!(conjunct instanceof Expression.Call call && FIRST_IS_GREATER.containsKey(call.name()))) {
-            return;
+    /** Returns a filter if {@code bound} compares a left column with a value of the right input, such as a scalar sub-query. */
+    private static Optional<PushedFilter> findFilter(
+            JoinBound bound, IntFunction<PushedFilter.Keys> keysByRightColumn) {
+        int column = RangePruner.findSourceColumn(bound.left().value());
+        Expression value = bound.right().value();
+        if (column < 0 || !bound.left().unbounded().equals(Expression.FALSE) || !RuntimeFilter.canBound(value.type())) {
+            return Optional.empty();
         }
-        int leftCount = join.left().getOutputTypes().size();
-        for (int side = 0; side < 2; side++) {
-            Expression operand = call.arguments().get(side);
-            Expression value = call.arguments().get(1 - side);
-            int column = RangePruner.findSourceColumn(operand);
-            int firstValueColumn = Expressions.getReferencedColumns(value).nextSetBit(0);
-            if (column >= 0
-                    && column < leftCount
-                    && firstValueColumn >= leftCount
-                    && operand.type().equals(value.type())
-                    && RuntimeFilter.canBound(value.type())
-                    && CallProperties.isDeterministic(value)) {
-                PushedFilter.Keys keys = keysByRightColumn.apply(firstValueColumn - leftCount);
-                filters.add(new PushedFilter(
-                        column,
-                        new PushedFilter.Keys(keys.size(), keys.filtered(), false, keys.source()),
-                        true,
-                        new PushedFilter.Bound(
-                                FIRST_IS_GREATER.get(call.name()).equals(side == 0)
-                                        ? RuntimeFilter.Comparison.AT_LEAST
-                                        : RuntimeFilter.Comparison.AT_MOST,
-                                Expressions.mapColumns(value, index -> index - leftCount))));
-            }
-        }
+        PushedFilter.Keys keys =
+                keysByRightColumn.apply(Expressions.getReferencedColumns(value).nextSetBit(0));
+        return Optional.of(new PushedFilter(
+                column,
+                new PushedFilter.Keys(keys.size(), keys.filtered(), false, keys.source()),
+                true,
+                new PushedFilter.Bound(
+                        bound.leftIsSmaller() ? RuntimeFilter.Comparison.AT_MOST : RuntimeFilter.Comparison.AT_LEAST,
+                        Calls.choose(bound.right().unbounded(), Calls.nullOf(value.type()), value))));
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record PushedFilter(
         int column, Keys keys, boolean optional, @Nullable Bound bound) {
-    /** An inequality with {@code value}, an expression over the columns of the build side. */
+    /** An inequality with {@code value}, an expression over the build side that is null where any value may match. */
     record Bound(RuntimeFilter.Comparison comparison, Expression value) {}
 
     /**

@@ -1,7 +1,5 @@
 package dev.bobbin.planner.adaptive;
 
-import dev.bobbin.plan.expression.Expression;
-import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.BloomFilterWords;
 import dev.bobbin.plan.node.BloomTest;
 import dev.bobbin.plan.node.ExchangeRead;
@@ -63,12 +61,9 @@ record ScanDistributor(StepBuilder step) {
             return new RuntimeFilter(
                     input, filter.column(), source.sharedInputId(), source.column(), filter.optional());
         }
-        // A bound that fails is null and drops no row, so the join raises its error.
+
         Pipeline build = source.build();
-        Project values = new Project(
-                build.root(),
-                List.of(new Expression.Call(
-                        Operators.CATCH, List.of(bound.value()), bound.value().type())));
+        Project values = new Project(build.root(), List.of(bound.value()));
         int sharedInputId = step.share(new Pipeline(
                 values, build.source(), Partitioning.NONE, build.estimate().withColumnsOf(values)));
         return new RuntimeFilter(

@@ -4,7 +4,13 @@ import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.FunctionType;
 import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.vector.FlatVector;
+import dev.bobbin.spi.ColumnStatistics;
+import dev.bobbin.spi.FieldColumns;
 import dev.bobbin.spi.TableDescription;
+import dev.bobbin.spi.statistics.ColumnSample;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * The cost of operators, in probes of a hash table that fits in the cache. Only ratios matter. The optimizer and the stage
@@ -71,7 +77,7 @@ public final class Costs {
     /** Returns the average size of a value of {@code column}. For text it may read a sample of {@code table}. */
     public static double getValueSizeBytes(TableDescription table, Column column) {
         return column.type().getRepresentation() == Representation.BYTES
-                ? table.getColumnStatistics(column).averageSizeBytes() + TEXT_OVERHEAD_BYTES
+                ? getStatistics(table, column).averageSizeBytes() + TEXT_OVERHEAD_BYTES
                 : getValueSizeBytes(column.type());
     }
 
@@ -143,5 +149,15 @@ public final class Costs {
 
     private static double getAccessCost(double tableRowCount) {
         return tableRowCount > CACHED_ROW_COUNT ? UNCACHED_ACCESS_COST : 1;
+    }
+
+    /** Those of a field come from the sample of its row column. */
+    static ColumnStatistics getStatistics(TableDescription table, Column column) {
+        if (!FieldColumns.isField(column)) {
+            return table.getColumnStatistics(column);
+        }
+        FlatVector values = table.getSample(List.of(column)).getColumn(0).flatten();
+        return new ColumnSample(column.type(), values, Collections.nCopies(values.size(), 1))
+                .estimateStatistics(table.getRowCount());
     }
 }

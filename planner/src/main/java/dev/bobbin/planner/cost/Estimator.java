@@ -148,7 +148,7 @@ public final class Estimator {
     private NodeEstimate estimateScan(ScanNode scan) {
         double rowCount = Math.max(1, scan.table().getRowCount());
         return new NodeEstimate(rowCount, column -> {
-            ColumnStatistics statistics = scan.table().getColumnStatistics(scan.getColumn(column));
+            ColumnStatistics statistics = Costs.getStatistics(scan.table(), scan.getColumn(column));
             return new ColumnEstimate(
                     Math.clamp(statistics.distinctCount(), 1, rowCount),
                     statistics.nullFraction(),

@@ -94,7 +94,7 @@ final class SampleFilter {
         if (operands.isEmpty() || !(operands.getFirst() instanceof ColumnReference column)) {
             return Optional.empty();
         }
-        ColumnStatistics statistics = scan.table().getColumnStatistics(scan.getColumn(column));
+        ColumnStatistics statistics = Costs.getStatistics(scan.table(), scan.getColumn(column));
         if (!(statistics.minimum() instanceof Value.LongValue(long minimum))
                 || !(statistics.maximum() instanceof Value.LongValue(long maximum))) {
             return Optional.empty();

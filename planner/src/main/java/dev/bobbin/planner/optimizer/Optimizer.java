@@ -30,6 +30,7 @@ import dev.bobbin.planner.rewrite.ConditionalAggregateFilters;
 import dev.bobbin.planner.rewrite.ConnectorPushdown;
 import dev.bobbin.planner.rewrite.DistinctAggregationRewriter;
 import dev.bobbin.planner.rewrite.EagerAggregation;
+import dev.bobbin.planner.rewrite.FieldPushdown;
 import dev.bobbin.planner.rewrite.LimitPushdown;
 import dev.bobbin.planner.rewrite.NullKeyFilters;
 import dev.bobbin.planner.rewrite.OuterJoinSimplifier;
@@ -124,6 +125,7 @@ public final class Optimizer {
                 new Pass("Connector aggregate push-down", ConnectorPushdown::pushAggregates),
                 new Pass("Limit push-down", LimitPushdown::rewrite),
                 new Pass("Connector limit push-down", ConnectorPushdown::pushLimits),
+                new Pass("Field push-down", node -> FieldPushdown.rewrite(node, outputIds, allocator)),
                 new Pass(
                         "Conditional aggregate filters",
                         node -> ConditionalAggregateFilters.rewrite(node, outputIds, allocator, simplifier, estimator)),

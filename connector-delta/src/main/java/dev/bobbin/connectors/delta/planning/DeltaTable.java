@@ -206,6 +206,11 @@ public final class DeltaTable implements TableContents {
     }
 
     @Override
+    public boolean canReadFields() {
+        return true;
+    }
+
+    @Override
     public SplitSource openSplitSource(Session session, List<Column> columns, Expression filter) {
         return SplitSource.of(fileSet.get().streamSplits(session, columns, filter));
     }

@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.delta.schema;
 
+import com.google.common.collect.Iterables;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.Column;
@@ -72,7 +73,9 @@ public record DeltaSchema(
         }
     }
 
+    /** The type of {@code column} may lack fields. */
     public FieldMapping getMapping(Column column) {
-        return mappings.get(columns.indexOf(column));
+        return mappings.get(
+                Iterables.indexOf(columns, candidate -> candidate.name().equals(column.name())));
     }
 }

@@ -279,6 +279,11 @@ public final class IcebergSnapshot implements TableContents {
     }
 
     @Override
+    public boolean canReadFields() {
+        return true;
+    }
+
+    @Override
     public boolean isSnapshot() {
         return true;
     }
