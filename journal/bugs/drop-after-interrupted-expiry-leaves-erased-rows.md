@@ -5,6 +5,6 @@
   `purge_garbage` then succeeded, and a file with erased rows stayed.
 - **Cause:** [The expiry's intent](interrupted-expiry-leaves-erased-rows.md) is completed only by a purge, which needs the table to tell garbage from live files.
   `ChangeGarbage.completeExpiry` discards the warning that it is gone. The drop covers only the last version's files, unless Bobbin chose the directory.
-- **Fix:** None, and none was tried. Completing the intents before a drop is the likely one.
-- **Cost:** None.
-- **Test:** `DroppedTableExpiryTest.aPurgeAfterADropDeletesTheGarbageOfAnExpiryWithoutARecord` is expected to fail.
+- **Fix:** A drop completes its tables' intents before its swap, and is refused if the storage fails meanwhile.
+- **Cost:** One more listing of the garbage records for each drop. Not timed.
+- **Test:** `DroppedTableExpiryTest.aPurgeAfterADropDeletesTheGarbageOfAnExpiryWithoutARecord`.

@@ -435,7 +435,7 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
     public ChangeHandle beginPurgeGarbage(
             String key, String schema, String table, Predicate<QualifiedName> isWritable, boolean mayNameOtherTables) {
         QualifiedName name = new QualifiedName(schema, table);
-        calls.run("complete the expiries of " + name, () -> changeGarbage.completeExpiries(name));
+        calls.run("complete the expiries of " + name, () -> changeGarbage.completeExpiries(List.of(name)));
         return createHandle(
                 key,
                 name,

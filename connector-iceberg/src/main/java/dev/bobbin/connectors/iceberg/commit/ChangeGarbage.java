@@ -28,10 +28,12 @@ import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.spi.ConnectorErrorCode;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -147,6 +149,21 @@ public final class ChangeGarbage {
                             .ifPresent(move -> dropsByKey.put(dropKey, move.base())));
         }
         recorder.recordDropIntents(dropsByKey);
+        // An expiry's garbage is found through the table, and the drop's record covers only its last version.
+        List<QualifiedName> tables = dropsByKey.values().stream()
+                .filter(dropped -> dropped.kind() == PointerStore.Kind.TABLE)
+                .map(Pointer::name)
+                .toList();
+        if (!tables.isEmpty()) {
+            try {
+                completeExpiries(tables);
+            } catch (BobbinException e) {
+                throw new BobbinException(
+                        ConnectorErrorCode.ICEBERG_COMMIT_REFUSED,
+                        "Cannot record the garbage of an earlier expiry before the drop: " + e.getMessage(),
+                        e);
+            }
+        }
     }
 
     /**
@@ -356,16 +373,27 @@ public final class ChangeGarbage {
         return warnings;
     }
 
-    /** Precedes a purge of {@code name}. It records the garbage of the table's committed expiries whose cluster has not done so. */
-    public void completeExpiries(QualifiedName name) {
-        Supplier<Optional<String>> uuid =
-                Suppliers.memoize(() -> metastore.get().findTable(name).map(TableMetadata::uuid));
+    /** Precedes a purge or a drop of {@code names}. It records the garbage of their committed expiries whose cluster has not done so. */
+    public void completeExpiries(List<QualifiedName> names) {
+        Supplier<List<String>> uuids = Suppliers.memoize(
+                () -> names.stream().flatMap(name -> findUuid(name).stream()).toList());
         getExpiryIntents()
-                .completeIntents(intent -> (intent.name().equals(name)
-                                || uuid.get()
-                                        .filter(found -> found.equals(intent.uuid()))
-                                        .isPresent())
+                .completeIntents(intent -> (names.contains(intent.name())
+                                || (intent.uuid() != null && uuids.get().contains(intent.uuid())))
                         && tryCompleteExpiry(intent));
+    }
+
+    /** A table with damaged metadata can still be dropped. */
+    private Optional<String> findUuid(QualifiedName name) {
+        try {
+            return calls.callOnce(
+                    "load " + name, () -> metastore.get().findTable(name).map(TableMetadata::uuid));
+        } catch (BobbinException e) {
+            if (!CatalogCalls.isPermanent(e)) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     /** A damaged manifest must not stop the purge of the table's other garbage. */

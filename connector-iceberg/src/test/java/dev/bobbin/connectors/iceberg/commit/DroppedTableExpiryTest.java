@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.write.SaveMode;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,7 +27,6 @@ class DroppedTableExpiryTest extends CatalogFixture {
     }
 
     @Test
-    @ExpectedFailure("drop-after-interrupted-expiry-leaves-erased-rows")
     void aPurgeAfterADropDeletesTheGarbageOfAnExpiryWithoutARecord() throws IOException {
         Lakehouse lost = connectWithFailures("createFile.*\\.garbage.", "write", new IOException("outage"));
         assertThat(eraseTableInExplicitLocation(lost)).isEmpty();
