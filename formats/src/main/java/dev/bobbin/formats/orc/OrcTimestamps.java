@@ -43,6 +43,7 @@ final class OrcTimestamps implements OrcValues {
     private final boolean keepsNanoseconds;
     private final boolean roundsToMicroseconds;
     private final boolean isCoerced;
+    private final boolean dropsNanoseconds;
     private final ValueConverter converter;
 
     OrcTimestamps(OrcStripe stripe, ParquetField.Primitive field, Type type) {
@@ -61,6 +62,7 @@ final class OrcTimestamps implements OrcValues {
         keepsNanoseconds = isFormatted || precision > TimestampType.MAX_SHORT_PRECISION;
         roundsToMicroseconds = precision == TimestampType.MAX_SHORT_PRECISION;
         isCoerced = field.isCoerced();
+        dropsNanoseconds = field.dropsNanoseconds();
         converter = isFormatted
                 ? HiveCoercions.createTimestampFormatter(type)
                 : keepsNanoseconds ? ValueConverter.IDENTITY : field.createConverter(type, WriterCalendar.GREGORIAN);
@@ -90,7 +92,7 @@ final class OrcTimestamps implements OrcValues {
                 epochSecond--;
             }
             long micros = Math.floorDiv(nanos, 1000);
-            long remainder = nanos - 1000 * micros;
+            long remainder = dropsNanoseconds ? 0 : nanos - 1000 * micros;
             values[i] = Math.addExact(
                     Math.multiplyExact(toLocalSecond(epochSecond), 1_000_000),
                     micros + (roundsToMicroseconds && remainder >= 500 ? 1 : 0));

@@ -80,6 +80,7 @@ public sealed interface ParquetField {
                         field.leafIndex(),
                         field.repetitionLevel(),
                         field.isCoerced(),
+                        field.dropsNanoseconds(),
                         field.substitution());
             case Struct field -> new Struct(header, field.fields());
             case Ambiguous _ -> new Ambiguous(header);
@@ -128,6 +129,7 @@ public sealed interface ParquetField {
     /**
      * @param leafIndex the index of the field's chunk in each row group
      * @param isCoerced whether {@link HiveCoercions} apply
+     * @param dropsNanoseconds whether an ORC or INT96 timestamp, whose precision is undeclared, is truncated to microseconds instead of refused
      * @param substitution null if a refused value fails the read
      */
     record Primitive(
@@ -136,21 +138,27 @@ public sealed interface ParquetField {
             int leafIndex,
             int repetitionLevel,
             boolean isCoerced,
+            boolean dropsNanoseconds,
             @Nullable ValueSubstitution substitution)
             implements ParquetField {
         public Primitive(Header header, SchemaElement element, int leafIndex, int repetitionLevel, boolean isCoerced) {
-            this(header, element, leafIndex, repetitionLevel, isCoerced, null);
+            this(header, element, leafIndex, repetitionLevel, isCoerced, false, null);
         }
 
         public Primitive withSubstitution(ValueSubstitution newSubstitution) {
-            return new Primitive(header, element, leafIndex, repetitionLevel, isCoerced, newSubstitution);
+            return new Primitive(
+                    header, element, leafIndex, repetitionLevel, isCoerced, dropsNanoseconds, newSubstitution);
+        }
+
+        public Primitive dropNanoseconds() {
+            return new Primitive(header, element, leafIndex, repetitionLevel, isCoerced, true, substitution);
         }
 
         public ValueConverter createConverter(Type target, WriterCalendar calendar) {
             return addSubstitution(
                     isCoerced
                             ? HiveCoercions.createConverter(element, target, calendar)
-                            : ValueConverter.create(element, target, calendar),
+                            : ValueConverter.create(element, target, calendar, dropsNanoseconds),
                     target);
         }
 

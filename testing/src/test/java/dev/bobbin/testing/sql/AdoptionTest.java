@@ -181,6 +181,24 @@ class AdoptionTest {
         sql.assertRows("SELECT id FROM t WHERE at = TIMESTAMP '2024-01-01 00:00:00.123456'", "VALUES 1");
     }
 
+    /** PyArrow wrote the files, the Parquet one with INT96 values. Neither footer shows the precision. */
+    @ParameterizedTest
+    @CsvSource({"nanoseconds.orc", "nanoseconds.parquet"})
+    void readsNanosecondsAsMicrosecondsUnlessTheSourceShowsThem(String fileName) throws IOException {
+        Path directory = Files.createDirectory(root.resolve("files/s/t"));
+        Files.copy(Path.of("src/test/resources/adoption", fileName), directory.resolve(fileName));
+        sql.execute("CALL system.migrate('s', 't')");
+        sql.assertRows(
+                "TABLE t",
+                "SELECT at, ARRAY[at] FROM (VALUES TIMESTAMP '2024-01-01 00:00:00.123456', TIMESTAMP '2024-01-01 00:00:00.000001', NULL) v(at)");
+        sql.assertRows("SELECT count(*) FROM t WHERE at = TIMESTAMP '2024-01-01 00:00:00.123456'", "VALUES 1");
+
+        Path exact = Files.createDirectory(root.resolve("files/s/exact"));
+        Files.copy(directory.resolve(fileName), exact.resolve(fileName));
+        Files.writeString(exact.resolve("_schema.json"), "{\"columns\": {\"at\": \"timestamp(9)\"}}");
+        sql.assertFails("CALL system.migrate('s', 'exact')", "FILE_SCHEMA_MISMATCH", "may have nanoseconds");
+    }
+
     @Test
     void neverShowsAColumnThatTheSourceHides() throws Exception {
         Files.writeString(

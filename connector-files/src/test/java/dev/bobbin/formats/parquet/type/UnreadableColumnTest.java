@@ -117,14 +117,15 @@ class UnreadableColumnTest {
                 .array();
         BytesVector stored = new BytesVector(1, bytes, new int[1], new int[] {12}, null);
         TimestampType nanoseconds = new TimestampType(9, false);
-        assertThat(Conversions.decodeInt96(stored, nanoseconds, WriterCalendar.GREGORIAN)
+        assertThat(Conversions.decodeInt96(stored, nanoseconds, WriterCalendar.GREGORIAN, false)
                         .getValue(0))
                 .isEqualTo(new Value.Int128Value(1, 1000L << 32));
-        assertThatThrownBy(() -> Conversions.decodeInt96(stored, new TimestampType(6, false), WriterCalendar.GREGORIAN))
+        assertThatThrownBy(() ->
+                        Conversions.decodeInt96(stored, new TimestampType(6, false), WriterCalendar.GREGORIAN, false))
                 .hasMessageContaining("timestamp(9)");
 
         ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, Integer.MIN_VALUE);
-        assertThatThrownBy(() -> Conversions.decodeInt96(stored, nanoseconds, WriterCalendar.GREGORIAN))
+        assertThatThrownBy(() -> Conversions.decodeInt96(stored, nanoseconds, WriterCalendar.GREGORIAN, false))
                 .hasMessageContaining("outside the range of a timestamp");
     }
 }

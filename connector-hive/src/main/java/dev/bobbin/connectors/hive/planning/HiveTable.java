@@ -4,11 +4,13 @@ import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import dev.bobbin.connectors.hive.scan.HiveColumnarFile;
 import dev.bobbin.connectors.hive.scan.HiveFile;
+import dev.bobbin.connectors.hive.schema.HiveOptions;
 import dev.bobbin.connectors.hive.schema.HiveSchema;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.formats.table.ColumnarTable;
@@ -193,6 +195,18 @@ public final class HiveTable implements TableContents, ColumnarTable {
     @Override
     public SplitSource openSplitSource(Session session, List<Column> columns, Expression filter) {
         return SplitSource.of(files.get().streamSplits(session, columns, filter));
+    }
+
+    @Override
+    public Optional<TableContents> findUnroundedTable() {
+        if (context.options().timestampPrecision() >= TimestampType.MAX_SHORT_PRECISION) {
+            return Optional.empty();
+        }
+        HiveOptions options = context.options().withTimestampPrecision(TimestampType.MAX_SHORT_PRECISION);
+        HiveContext unrounded = new HiveContext(context.metastore(), context.storage(), options, context.fileSets());
+        HiveSchema columns = HiveSchema.create(table, options);
+        return Optional.of(
+                new HiveTable(unrounded, table, columns, new PartitionLister(unrounded, table, columns), selection));
     }
 
     @Override

@@ -12,6 +12,16 @@ public record HiveOptions(
         @Nullable Boolean readsSubdirectories,
         boolean ignoresAbsentPartitions,
         int maxPartitionCount) {
+    public HiveOptions withTimestampPrecision(int precision) {
+        return new HiveOptions(
+                precision,
+                usesOrcColumnNames,
+                usesParquetColumnNames,
+                readsSubdirectories,
+                ignoresAbsentPartitions,
+                maxPartitionCount);
+    }
+
     /** Returns the options with the overrides that {@code session} has for {@code catalog}. */
     public HiveOptions applySession(Session session, String catalog) {
         return new HiveOptions(

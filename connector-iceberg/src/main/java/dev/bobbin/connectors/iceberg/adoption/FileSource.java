@@ -110,7 +110,10 @@ public record FileSource(List<Column> columns, List<Column> partitionColumns, Li
 
     /** @param partitionFilter the text of the selected value, by the name of a partition column */
     public static FileSource ofTable(Table table, Map<String, String> partitionFilter) {
-        Table selected = table;
+        Table selected = table instanceof StoredTable whole && whole.contents() instanceof ColumnarTable rounded
+                ? new StoredTable(
+                        whole.handle(), rounded.findUnroundedTable().orElse(whole.contents()), whole.session())
+                : table;
         for (Map.Entry<String, String> entry : partitionFilter.entrySet()) {
             selected = selectPartitions(selected, entry.getKey().toLowerCase(Locale.ROOT), entry.getValue());
         }
@@ -120,7 +123,7 @@ public record FileSource(List<Column> columns, List<Column> partitionColumns, Li
                     "The source must be a Parquet or ORC table in a catalog of type hive or files");
         }
         ColumnarTable.FileListing listing = columnar.listColumnarFiles();
-        return new FileSource(table.getColumns(), listing.partitionColumns(), listing.files());
+        return new FileSource(selected.getColumns(), listing.partitionColumns(), listing.files());
     }
 
     private static Table selectPartitions(Table table, String name, String text) {

@@ -7,9 +7,13 @@ import com.google.errorprone.annotations.FormatMethod;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.scan.TypeChanges;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimestampType;
+import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetField;
@@ -53,6 +57,13 @@ record FileValidator(TableMetadata table, NameMapping mapping, List<Column> sour
                             "it has the column '%s' under the name '%s'",
                             column.name(),
                             name));
+            binding.findStored()
+                    .ifPresent(stored -> checkCondition(
+                            !hasNanoseconds(stored.column().type())
+                                    || hasNanoseconds(column.type())
+                                    || stored.field().getLeaves().noneMatch(this::mayHaveNanoseconds),
+                            "'%s' may have nanoseconds, which the table cannot hold. Read the source with microseconds, or copy its rows",
+                            column.name()));
             binding.findConstant().ifPresent(value -> {
                 checkConstant(field, value);
                 constants.put(field.fieldId(), value);
@@ -69,6 +80,21 @@ record FileValidator(TableMetadata table, NameMapping mapping, List<Column> sour
                                 .mapToLong(ParquetFooter.RowGroup::rowCount)
                                 .sum()
                         : 0);
+    }
+
+    private static boolean hasNanoseconds(Type type) {
+        return switch (type) {
+            case TimestampType timestamp -> timestamp.precision() > TimestampType.MAX_SHORT_PRECISION;
+            case ArrayType array -> hasNanoseconds(array.elementType());
+            case MapType map -> hasNanoseconds(map.keyType()) || hasNanoseconds(map.valueType());
+            case RowType row -> row.getFieldTypes().stream().anyMatch(FileValidator::hasNanoseconds);
+            default -> false;
+        };
+    }
+
+    private boolean mayHaveNanoseconds(ParquetField.Primitive leaf) {
+        return leaf.getType() instanceof TimestampType
+                && (!isParquet() || leaf.element().type == org.apache.parquet.format.Type.INT96);
     }
 
     /** Iceberg has no timestamps in milliseconds, and Spark reads them as microseconds. */

@@ -157,6 +157,10 @@ record FieldBinder(
                         renameField(map.key(), entry.getFirst(), mapping),
                         renameField(map.value(), entry.getLast(), mapping));
             }
+            // Spark imports such files too, and reads them as the column's type.
+            case ParquetField.Primitive primitive
+            when field.type() instanceof Types.TimestampType ->
+                primitive.dropNanoseconds().withHeader(header);
             default -> stored.withHeader(header);
         };
     }

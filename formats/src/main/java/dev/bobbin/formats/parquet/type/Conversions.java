@@ -80,8 +80,9 @@ final class Conversions {
         return new LongVector(result.length, result, null);
     }
 
-    /** Converts Julian days with nanoseconds of the day to timestamps, and fails rather than drop digits. */
-    static FlatVector decodeInt96(FlatVector vector, TimestampType type, WriterCalendar calendar) {
+    /** Converts Julian days with nanoseconds of the day to timestamps. Without {@code dropsNanoseconds}, it fails rather than drop digits. */
+    static FlatVector decodeInt96(
+            FlatVector vector, TimestampType type, WriterCalendar calendar, boolean dropsNanoseconds) {
         BytesVector bytes = (BytesVector) vector;
         long[] micros = new long[bytes.size()];
         long[] picos = type.getRepresentation() == Representation.LONG ? null : new long[micros.length];
@@ -95,12 +96,12 @@ final class Conversions {
                         "an INT96 value is %d days from 1970, which is outside the range of a timestamp"
                                 .formatted(day));
             }
-            if (type.precision() < 9 && nanos % 1000 != 0) {
+            if (type.precision() < 9 && !dropsNanoseconds && nanos % 1000 != 0) {
                 throw new ParquetErrors.TypeMismatchException(
                         "an INT96 value has nanoseconds; declare the column as timestamp(9) in _schema.json");
             }
             if (picos != null) {
-                picos[i] = packPicosOfMicro(nanos);
+                picos[i] = dropsNanoseconds ? 0 : packPicosOfMicro(nanos);
             }
         }
         LongVector result = new LongVector(micros.length, micros, null);

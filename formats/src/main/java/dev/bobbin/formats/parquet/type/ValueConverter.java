@@ -44,6 +44,12 @@ public interface ValueConverter {
 
     /** The converter throws {@link TypeMismatchException} for a value that {@code target} cannot hold. */
     static ValueConverter create(SchemaElement element, Type target, WriterCalendar calendar) {
+        return create(element, target, calendar, false);
+    }
+
+    /** @param dropsNanoseconds whether those of an INT96 value are truncated instead of refused */
+    static ValueConverter create(
+            SchemaElement element, Type target, WriterCalendar calendar, boolean dropsNanoseconds) {
         PrimitiveTypes.checkSupported(element);
         Type source = PrimitiveTypes.getType(element);
         if (source == SimpleType.UNKNOWN) {
@@ -73,7 +79,7 @@ public interface ValueConverter {
             case TimestampType timestamp -> {
                 int precision = source instanceof TimestampType stored ? stored.precision() : 6;
                 yield binary
-                        ? values -> Conversions.decodeInt96(values, timestamp, calendar)
+                        ? values -> Conversions.decodeInt96(values, timestamp, calendar, dropsNanoseconds)
                         : values ->
                                 Conversions.toTimestamps(values, precision, timestamp.getRepresentation(), calendar);
             }
