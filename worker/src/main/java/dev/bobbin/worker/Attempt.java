@@ -1,6 +1,7 @@
 package dev.bobbin.worker;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.control.AttemptPriority;
 import dev.bobbin.control.AttemptProgress;
@@ -17,6 +18,7 @@ import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.client.ObjectUnavailableException;
 import dev.bobbin.spool.client.ObjectWriter;
+import dev.bobbin.worker.input.AttemptInputs;
 import dev.bobbin.worker.output.OutputQueue;
 import dev.bobbin.worker.output.RunWriter;
 import java.io.IOException;
@@ -41,6 +43,7 @@ final class Attempt {
     private final WorkerStage stage;
     private final FaultInjector.Faults faults;
     private final SpillQuota.Account spillSpace;
+    private final AttemptInputs inputs;
     private final OutputQueue output;
     private final SpoolNodeRequest spoolNodeRequest = new SpoolNodeRequest();
     private final StoppableThread writerThread = new StoppableThread();
@@ -66,6 +69,16 @@ final class Attempt {
         morselCount = command.morselInputs().size();
         faults = context.faultInjector().chooseFaults(getId());
         spillSpace = context.spillQuota().openAccount(getId());
+        inputs = new AttemptInputs(
+                context.fetchPool(),
+                new AttemptInputs.Source(
+                        stage.getFragment().root(),
+                        stage::getInput,
+                        Lists.transform(
+                                command.morselInputs(),
+                                encoded -> RecordCodec.decode(encoded, TaskInputs.class)
+                                        .slices())),
+                () -> getResources().spool());
         output = new OutputQueue(stage.getFragment(), morselCount, context.outputMemory(), spillSpace);
     }
 
@@ -95,6 +108,10 @@ final class Attempt {
 
     AttemptResources getResources() {
         return isShort() ? context.shortResources() : context.longResources();
+    }
+
+    AttemptInputs getInputs() {
+        return inputs;
     }
 
     OutputQueue getOutput() {
@@ -140,6 +157,7 @@ final class Attempt {
     synchronized void shorten(boolean abandonsRunning) {
         morselCount = output.shorten(abandonsRunning ? 0 : morsels.size());
         morsels.stream().skip(morselCount).forEach(MorselRun::cancel);
+        inputs.dropMorsels(morselCount);
     }
 
     void cancel() {
@@ -150,6 +168,7 @@ final class Attempt {
     private synchronized void stop(Throwable cause) {
         stopCause.complete(cause);
         morsels.forEach(MorselRun::cancel);
+        inputs.dropMorsels(0);
         writerThread.stop(CancellationException::new);
     }
 

@@ -14,8 +14,8 @@ import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.worker.input.AttemptInputs;
 import dev.bobbin.worker.input.ExchangeSource;
-import dev.bobbin.worker.input.SliceReader;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,6 +29,7 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
     private final Attempt attempt;
     private final MorselRun morsel;
     private final TaskInputs inputs;
+    private final AttemptInputs.MorselInputs exchangeInputs;
 
     private final Map<Integer, Double> sliceProgress = new HashMap<>();
     private final SpillQuota.Account spillSpace;
@@ -47,6 +48,7 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
         this.context = context;
         this.morsel = morsel;
         this.inputs = inputs;
+        exchangeInputs = attempt.getInputs().openMorsel(morsel.getOffset(), this::await);
 
         acquireCpu();
     }
@@ -74,14 +76,9 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
 
     @Override
     public BatchSource openExchange(ExchangeRead read, ExchangeSlice slice) {
-        SliceReader reader = new SliceReader(
-                attempt.getStage().getInput(read.stageId()),
-                slice,
-                attempt.getResources().spool(),
-                this::await);
         boolean countsAsProgress =
                 inputs.splits().isEmpty() && slice.equals(inputs.slices().get(read.inputId()));
-        return new ExchangeSource(read, reader, this, fraction -> {
+        return new ExchangeSource(read, exchangeInputs.openSlice(read, slice), this, fraction -> {
             if (countsAsProgress) {
                 recordSliceProgress(read.inputId(), fraction);
             }
@@ -196,6 +193,7 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
     @Override
     public void close() throws IOException {
         morsel.releaseCpuPermit();
+        exchangeInputs.close();
         spillSpace.close();
     }
 }

@@ -43,9 +43,13 @@ record FaultInjector(double failureRate, double stragglerRate, Optional<Path> ho
                 random.nextDouble() < stragglerRate);
     }
 
+    boolean isHeld() {
+        return holdFile.filter(Files::exists).isPresent();
+    }
+
     /** Returns when the hold file does not exist, and throws if the morsel is cancelled first. */
     void awaitRelease(MorselRun morsel) {
-        while (holdFile.filter(Files::exists).isPresent()) {
+        while (isHeld()) {
             morsel.throwIfCancelled();
             LockSupport.parkNanos(HOLD_POLL_INTERVAL.toNanos());
         }

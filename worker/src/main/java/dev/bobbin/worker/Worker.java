@@ -280,7 +280,9 @@ final class Worker {
         }
         Attempt attempt = new Attempt(context, command, stage);
         attempts.put(attemptId, attempt);
-
+        if (stage.hasInputs() && !context.faultInjector().isHeld()) {
+            attempt.getInputs().startPrefetch();
+        }
         slots.enqueue(attempt);
     }
 

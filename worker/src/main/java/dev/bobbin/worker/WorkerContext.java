@@ -3,6 +3,7 @@ package dev.bobbin.worker;
 import dev.bobbin.control.CacheUsage;
 import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.worker.input.FetchPool;
 import dev.bobbin.worker.output.OutputMemory;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -17,5 +18,6 @@ record WorkerContext(
         FaultInjector faultInjector,
         SpillQuota spillQuota,
         OutputMemory outputMemory,
+        FetchPool fetchPool,
         Supplier<Optional<CacheUsage>> cacheUsage,
         BooleanSupplier isHeapFull) {}

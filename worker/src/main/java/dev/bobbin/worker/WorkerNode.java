@@ -13,9 +13,11 @@ import dev.bobbin.http.MonitoringServer;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.rpc.membership.CoordinatorDiscovery;
 import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spool.client.ReadAheadBudget;
 import dev.bobbin.spool.client.SpoolClient;
 import dev.bobbin.worker.cache.CacheSettings;
 import dev.bobbin.worker.cache.DataCacheService;
+import dev.bobbin.worker.input.FetchPool;
 import dev.bobbin.worker.output.OutputMemory;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -26,9 +28,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -64,6 +69,13 @@ public final class WorkerNode implements AutoCloseable {
     private final AtomicLong skippedHeartbeatCount = new AtomicLong();
     private final ScheduledExecutorService diskMonitor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("disk-monitor").daemon().factory());
+    private final Executor prefetchThread = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("input-prefetch").daemon().factory());
     private final Duration drainTimeout;
     private final Optional<HttpServer> monitoringServer;
 
@@ -97,16 +109,18 @@ public final class WorkerNode implements AutoCloseable {
                         .find(WorkerConfig.MAX_SPILL_SIZE)
                         .orElse(Files.getFileStore(spillDirectory).getTotalSpace() / 4));
         spillQuota.measureFreeDisk();
+        ReadAheadBudget readAhead = new ReadAheadBudget();
         worker = new Worker(
                 new WorkerContext(
                         info,
                         CatalogLoader.load(configuration, dataCache.getCache()),
-                        new AttemptResources(new SpoolClient(shortSpoolTransport), shortCpu),
-                        new AttemptResources(new SpoolClient(spoolTransport), longCpu),
+                        new AttemptResources(new SpoolClient(shortSpoolTransport, readAhead), shortCpu),
+                        new AttemptResources(new SpoolClient(spoolTransport, readAhead), longCpu),
                         FaultInjector.of(configuration),
                         spillQuota,
                         new OutputMemory(
                                 (long) (OUTPUT_TO_TASK_MEMORY_RATIO * info.taskMemoryBytes() * info.threadCount())),
+                        new FetchPool(readAhead.getPoolCapacityBytes(), readAhead::setPooledBytes, prefetchThread),
                         dataCache::findUsage,
                         HeapMonitor::isHeapFull),
                 attemptThreads);

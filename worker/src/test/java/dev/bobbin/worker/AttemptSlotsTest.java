@@ -41,6 +41,7 @@ class AttemptSlotsTest {
             new SpillQuota(Path.of("unused"), 0),
             new OutputMemory(0),
             null,
+            null,
             null);
 
     private final AttemptSlots slots = new AttemptSlots(

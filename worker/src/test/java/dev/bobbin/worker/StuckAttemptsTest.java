@@ -22,6 +22,7 @@ import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spool.client.SpoolClient;
+import dev.bobbin.worker.input.FetchPool;
 import dev.bobbin.worker.output.OutputMemory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +108,7 @@ class StuckAttemptsTest {
                 new FaultInjector(0, 0, Optional.empty()),
                 new SpillQuota(directory, MEMORY_BYTES),
                 new OutputMemory(MEMORY_BYTES),
+                new FetchPool(MEMORY_BYTES, _ -> {}, ForkJoinPool.commonPool()),
                 Optional::empty,
                 () -> false);
     }

@@ -58,6 +58,7 @@ import dev.bobbin.spool.client.InlineCopy;
 import dev.bobbin.spool.client.ObjectRange;
 import dev.bobbin.spool.client.SpoolClient;
 import dev.bobbin.spool.node.SpoolNode;
+import dev.bobbin.worker.input.FetchPool;
 import dev.bobbin.worker.output.OutputMemory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,6 +71,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -439,6 +441,7 @@ class WorkerTest {
                         new FaultInjector(failureRate, 0, Optional.empty()),
                         new SpillQuota(directory, 1 << 20),
                         new OutputMemory(1 << 20),
+                        new FetchPool(1 << 20, _ -> {}, ForkJoinPool.commonPool()),
                         Optional::empty,
                         () -> false),
                 (attempt, _) -> startedAttempts.add(attempt));

@@ -33,6 +33,10 @@ public record ExchangeSlice(
         return new ExchangeSlice(partition, partition + 1, UNKNOWN_SIZE);
     }
 
+    public boolean hasWholePartition(int partition) {
+        return getStartOffset(partition) == 0 && getEndOffset(partition) == Long.MAX_VALUE;
+    }
+
     public long getStartOffset(int partition) {
         return offsets != null && partition == partitionStart ? offsets.start() : 0;
     }

@@ -72,14 +72,14 @@ public final class BlockReader implements AutoCloseable {
             int partitionEnd,
             SpoolConnections connections,
             ReplicaSelector selector,
-            ReadAheadBudget budget,
+            RequestPlanner planner,
             ScheduledExecutorService scheduler) {
         this.partitionStart = partitionStart;
         this.partitionEnd = partitionEnd;
         this.connections = connections;
         this.selector = selector;
         this.scheduler = scheduler;
-        this.planner = new RequestPlanner(selector, budget);
+        this.planner = planner;
         for (ObjectRange source : sources.reversed()) {
             SavedObject object = source.object();
             checkArgument(
@@ -102,11 +102,6 @@ public final class BlockReader implements AutoCloseable {
                 }
             }
         }
-    }
-
-    /** Starts to read before the first {@link #readNext}. */
-    public void prefetch() {
-        deliverAndRequest();
     }
 
     /**

@@ -51,6 +51,13 @@ final class RequestPlanner {
         this.budget = budget;
     }
 
+    /** Returns a planner that starts with full requests, and takes no share of the memory. */
+    static RequestPlanner createUnbudgeted(ReplicaSelector selector) {
+        RequestPlanner planner = new RequestPlanner(selector, new ReadAheadBudget(Long.MAX_VALUE, 1));
+        planner.readAheadBytes = MAX_IN_FLIGHT_BYTES + selector.getNodeCount() * FULL_REQUEST_BYTES;
+        return planner;
+    }
+
     /**
      * Returns the ranges to request now, with their {@code replicas} set.
      *

@@ -8,7 +8,6 @@ import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.data.SpoolConnections;
 import dev.bobbin.spool.data.SpoolDataMessage;
 import dev.bobbin.spool.data.SpoolDataMessage.Ping;
-import io.netty.util.internal.PlatformDependent;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -22,14 +21,18 @@ public final class SpoolClient {
     private final SpoolConnections writeConnections;
     private final SpoolConnections readConnections;
     private final ReplicaSelector replicaSelector;
-    private final ReadAheadBudget readAheadBudget = new ReadAheadBudget(
-            PlatformDependent.maxDirectMemory(), Runtime.getRuntime().availableProcessors());
+    private final ReadAheadBudget readAheadBudget;
     /** Separate from the suspects of reads, because the leader counts a failure for each node that a write skips. */
     private final SuspectNodes writeSuspects = new SuspectNodes();
 
     private final SlowWriteDetector slowWriteDetector = new SlowWriteDetector(writeSuspects);
 
     public SpoolClient(RpcTransport transport) {
+        this(transport, new ReadAheadBudget());
+    }
+
+    public SpoolClient(RpcTransport transport, ReadAheadBudget readAheadBudget) {
+        this.readAheadBudget = readAheadBudget;
         this.transport = transport;
         this.writeConnections = new SpoolConnections(transport, SpoolDataMessage.WRITE_PROTOCOL);
         this.readConnections = new SpoolConnections(transport, SpoolDataMessage.READ_PROTOCOL);
@@ -66,13 +69,23 @@ public final class SpoolClient {
     }
 
     public BlockReader createRangeReader(List<ObjectRange> ranges, int partitionStart, int partitionEnd) {
+        return createReader(ranges, partitionStart, partitionEnd, new RequestPlanner(replicaSelector, readAheadBudget));
+    }
+
+    /** Returns a reader for a caller that has reserved memory for all blocks, and takes them as they arrive. */
+    public BlockReader createBulkReader(List<ObjectRange> ranges, int partitionStart, int partitionEnd) {
+        return createReader(ranges, partitionStart, partitionEnd, RequestPlanner.createUnbudgeted(replicaSelector));
+    }
+
+    private BlockReader createReader(
+            List<ObjectRange> ranges, int partitionStart, int partitionEnd, RequestPlanner planner) {
         return new BlockReader(
                 ranges,
                 partitionStart,
                 partitionEnd,
                 readConnections,
                 replicaSelector,
-                readAheadBudget,
+                planner,
                 transport.getScheduler());
     }
 

@@ -19,13 +19,13 @@ public final class ExchangeSource extends BlockSource {
     private final int columnCount;
     private final TaskEnvironment environment;
     private final DoubleConsumer progressListener;
-    private final SliceReader reader;
+    private final SliceBlocks reader;
     private long expectedRowCount;
     private long readBytes;
     private long reportedBytes = -BYTES_PER_REPORT;
 
     public ExchangeSource(
-            ExchangeRead read, SliceReader reader, TaskEnvironment environment, DoubleConsumer progressListener) {
+            ExchangeRead read, SliceBlocks reader, TaskEnvironment environment, DoubleConsumer progressListener) {
         super(read.savedTypes(), read.outputColumns());
         stageId = read.stageId();
         columnCount = read.savedTypes().size();
@@ -37,8 +37,9 @@ public final class ExchangeSource extends BlockSource {
     @Override
     protected @Nullable ByteBuffer nextBlock() {
         checkCount(getDecodedRowCount(), expectedRowCount, "rows");
-        long sizeBytes = reader.getSlice().sizeBytes();
-        SliceReader.SliceBlock next = reader.readBlock();
+        ExchangeSlice slice = reader.getSlice();
+        long sizeBytes = slice.sizeBytes();
+        SliceBlocks.SliceBlock next = reader.readBlock();
         if (next == null) {
             if (sizeBytes != ExchangeSlice.UNKNOWN_SIZE) {
                 checkCount(readBytes, sizeBytes, "bytes");
@@ -46,9 +47,10 @@ public final class ExchangeSource extends BlockSource {
             progressListener.accept(1);
             return null;
         }
-        FrameRange range = FrameRange.select(next.block().data(), columnCount, next.start(), next.end());
+        FrameRange range =
+                FrameRange.select(next.block().data(), columnCount, next.getStart(slice), next.getEnd(slice));
         expectedRowCount += next.block().rowCount() - range.omittedRowCount();
-        long overlapBytes = next.getOverlapBytes();
+        long overlapBytes = next.getOverlapBytes(slice);
         readBytes += overlapBytes;
         if (readBytes - reportedBytes > BYTES_PER_REPORT) {
             reportedBytes = readBytes;

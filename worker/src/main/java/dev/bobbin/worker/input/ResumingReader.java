@@ -1,16 +1,17 @@
 package dev.bobbin.worker.input;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.spool.client.Block;
 import dev.bobbin.spool.client.BlockReader;
 import dev.bobbin.spool.client.BlockWindow;
 import dev.bobbin.spool.client.ObjectRange;
 import dev.bobbin.spool.client.ObjectUnavailableException;
-import dev.bobbin.spool.client.SpoolClient;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +22,9 @@ final class ResumingReader implements AutoCloseable {
     private record OpenReader(BlockReader reader, SavedInput.Winners winners) {}
 
     private final SavedInput input;
-    private final SpoolClient spool;
+    private final Function<List<ObjectRange>, BlockReader> opener;
     private final List<ObjectRange> ranges;
-    private final int partitionStart;
-    private final int partitionEnd;
+    private final ExchangeSlice partitions;
 
     /** Null before the first read, and if inline copies have all blocks. */
     @GuardedBy("this")
@@ -36,13 +36,16 @@ final class ResumingReader implements AutoCloseable {
     @GuardedBy("this")
     private boolean closed;
 
+    /** @param opener returns a reader of {@code partitions} in the given ranges */
     ResumingReader(
-            SavedInput input, SpoolClient spool, List<ObjectRange> ranges, int partitionStart, int partitionEnd) {
+            SavedInput input,
+            List<ObjectRange> ranges,
+            ExchangeSlice partitions,
+            Function<List<ObjectRange>, BlockReader> opener) {
         this.input = input;
-        this.spool = spool;
         this.ranges = ranges;
-        this.partitionStart = partitionStart;
-        this.partitionEnd = partitionEnd;
+        this.partitions = partitions;
+        this.opener = opener;
     }
 
     /** See {@link BlockReader#readNext}. The caller must not move the positions of the blocks. */
@@ -55,12 +58,13 @@ final class ResumingReader implements AutoCloseable {
             if (current == null) {
                 SavedInput.Winners winners = input.getWinners();
                 List<ObjectRange> remaining = listRemainingRanges(winners);
-                Optional<List<Block>> inline = input.findInlineBlocks(remaining, partitionStart, partitionEnd);
+                Optional<List<Block>> inline =
+                        input.findInlineBlocks(remaining, partitions.partitionStart(), partitions.partitionEnd());
                 if (inline.isPresent()) {
                     return CompletableFuture.completedFuture(recordPosition(
                             inline.filter(blocks -> !blocks.isEmpty()).map(BlockWindow::of)));
                 }
-                current = new OpenReader(spool.createRangeReader(remaining, partitionStart, partitionEnd), winners);
+                current = new OpenReader(opener.apply(remaining), winners);
             }
             open = current;
         }

@@ -3,12 +3,14 @@ package dev.bobbin.worker.input;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import dev.bobbin.control.SavedObjectColumns;
+import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.client.Block;
 import dev.bobbin.spool.client.InlineCopy;
 import dev.bobbin.spool.client.ObjectRange;
 import dev.bobbin.spool.client.SavedSizes;
 import dev.bobbin.spool.client.SpoolClient;
+import dev.bobbin.worker.input.SliceBlocks.SliceBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** An input stage as one worker knows it. One thread changes its winners, and any may read them. */
 public final class SavedInput {
@@ -30,6 +33,14 @@ public final class SavedInput {
     record Winners(Supplier<List<SavedObject>> objects, CompletableFuture<Void> replaced) {
         List<SavedObject> getObjects() {
             return objects.get();
+        }
+    }
+
+    /** @param objectOffsets see {@link #fetchObjectOffsets}; null if whole partitions are selected */
+    record Selection(List<ObjectRange> ranges, long @Nullable [] objectOffsets) {
+        SliceBlock locateBlock(Block block) {
+            return new SliceBlock(
+                    block, objectOffsets == null ? 0 : objectOffsets[block.objectIndex()] + block.offset());
         }
     }
 
@@ -73,13 +84,39 @@ public final class SavedInput {
         return used.replaced().isDone() || !winners.getObjects().equals(used.getObjects());
     }
 
-    /** Omits the objects that are empty according to the log, since no read is needed to prove it. */
-    List<ObjectRange> listWholeObjects() {
+    /** Returns the number of nodes that readers normally ask. */
+    int countNodes() {
+        return (int) winners.getObjects().stream()
+                .flatMap(object -> object.replicas().stream().limit(1))
+                .distinct()
+                .count();
+    }
+
+    /**
+     * Selects what {@code slice} has of {@code partition}, and of any further whole partitions. It omits the objects that are empty
+     * according to the log, since no read is needed to prove it.
+     */
+    CompletableFuture<Selection> selectRanges(SpoolClient spool, ExchangeSlice slice, int partition) {
         List<SavedObject> objects = winners.getObjects();
-        return IntStream.range(0, objects.size())
-                .filter(index -> objects.get(index).rowCount() > 0)
-                .mapToObj(index -> new ObjectRange(index, objects.get(index)))
-                .toList();
+        if (slice.hasWholePartition(partition)) {
+            return CompletableFuture.completedFuture(new Selection(
+                    IntStream.range(0, objects.size())
+                            .filter(index -> objects.get(index).rowCount() > 0)
+                            .mapToObj(index -> new ObjectRange(index, objects.get(index)))
+                            .toList(),
+                    null));
+        }
+        return fetchObjectOffsets(spool, partition)
+                .thenApply(offsets -> new Selection(
+                        IntStream.range(0, objects.size())
+                                .mapToObj(index -> new ObjectRange(
+                                        index,
+                                        objects.get(index),
+                                        Math.max(slice.getStartOffset(partition) - offsets[index], 0),
+                                        Math.min(slice.getEndOffset(partition), offsets[index + 1]) - offsets[index]))
+                                .filter(range -> range.byteStart() < range.byteEnd())
+                                .toList(),
+                        offsets));
     }
 
     /** Returns empty unless each of the objects has an intact inline copy. */
@@ -98,7 +135,7 @@ public final class SavedInput {
     }
 
     /** Returns the offset in {@code partition} at which each object's blocks start, and then the partition's size. */
-    CompletableFuture<long[]> fetchObjectOffsets(SpoolClient spool, int partition) {
+    private CompletableFuture<long[]> fetchObjectOffsets(SpoolClient spool, int partition) {
         return objectOffsetsByPartition.compute(
                 partition,
                 (_, cached) -> cached != null && !cached.isCompletedExceptionally()

@@ -1,31 +1,22 @@
 package dev.bobbin.worker.input;
 
+import com.google.common.collect.Iterators;
 import dev.bobbin.plan.stage.ExchangeSlice;
-import dev.bobbin.spool.SavedObject;
-import dev.bobbin.spool.client.Block;
 import dev.bobbin.spool.client.BlockWindow;
-import dev.bobbin.spool.client.ObjectRange;
 import dev.bobbin.spool.client.SpoolClient;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the blocks that overlap a slice, by partition, object and offset. It fetches as many whole partitions at once as fit its
- * share of the memory, and streams any other partition.
+ * Reads a slice of any size for one morsel. It fetches as many whole partitions at once as fit its share of the memory, and streams any
+ * other partition.
  */
-public final class SliceReader implements AutoCloseable {
-    /** A block, and the bounds of the slice relative to its first byte. */
-    record SliceBlock(Block block, long start, long end) {
-        long getOverlapBytes() {
-            return Math.min(end, block.data().remaining()) - Math.max(start, 0);
-        }
-    }
+final class SliceReader implements SliceBlocks {
+    private record PartitionStream(ResumingReader reader, SavedInput.Selection selection) {}
 
     private final SavedInput input;
     private final ExchangeSlice slice;
@@ -33,19 +24,15 @@ public final class SliceReader implements AutoCloseable {
     private final Consumer<CompletableFuture<?>> waiter;
 
     private int nextPartition;
-    private Iterator<Block> blocks = Collections.emptyIterator();
+    private Iterator<SliceBlock> blocks = Collections.emptyIterator();
     private Runnable releaseBlocks = () -> {};
-    private @Nullable ResumingReader stream;
+    private @Nullable PartitionStream stream;
 
-    /** See {@link SavedInput#fetchObjectOffsets}. It is null unless the slice has only a part of the current partition. */
-    private long @Nullable [] objectOffsets;
-
-    /** From the slice's first partition on. It is null until the slice turns out to need several windows. */
+    /** From the slice's first partition on. It is null until the slice turns out to need several fetches. */
     private long @Nullable [] partitionSizes;
 
     /** @param waiter blocks until a future is complete, and throws its failure */
-    public SliceReader(
-            SavedInput input, ExchangeSlice slice, SpoolClient spool, Consumer<CompletableFuture<?>> waiter) {
+    SliceReader(SavedInput input, ExchangeSlice slice, SpoolClient spool, Consumer<CompletableFuture<?>> waiter) {
         this.input = input;
         this.slice = slice;
         this.spool = spool;
@@ -53,13 +40,13 @@ public final class SliceReader implements AutoCloseable {
         nextPartition = slice.partitionStart();
     }
 
-    ExchangeSlice getSlice() {
+    @Override
+    public ExchangeSlice getSlice() {
         return slice;
     }
 
-    /** Returns the next block, which is valid until the next call, or null at the end. */
-    @Nullable
-    SliceBlock readBlock() {
+    @Override
+    public @Nullable SliceBlock readBlock() {
         while (!blocks.hasNext()) {
             releaseBlocks.run();
             if (stream != null) {
@@ -70,22 +57,17 @@ public final class SliceReader implements AutoCloseable {
                 return null;
             }
         }
-        Block block = blocks.next();
-        long offset = objectOffsets == null ? 0 : objectOffsets[block.objectIndex()] + block.offset();
-        return new SliceBlock(
-                block,
-                slice.getStartOffset(block.partition()) - offset,
-                slice.getEndOffset(block.partition()) - offset);
+        return blocks.next();
     }
 
-    private void readStream(ResumingReader reader) {
-        CompletableFuture<Optional<BlockWindow>> read = reader.readNext();
+    private void readStream(PartitionStream current) {
+        CompletableFuture<Optional<BlockWindow>> read = current.reader().readNext();
         releaseBlocks = () -> {
             var _ = read.thenAccept(window -> window.ifPresent(BlockWindow::close));
         };
         Optional<BlockWindow> window = await(read);
         if (window.isPresent()) {
-            blocks = window.get().blocks().iterator();
+            blocks = Iterators.transform(window.get().blocks().iterator(), current.selection()::locateBlock);
         } else {
             stream = null;
         }
@@ -93,28 +75,26 @@ public final class SliceReader implements AutoCloseable {
 
     private void openPartitions() {
         int start = nextPartition;
-        objectOffsets = isWhole(start) ? null : await(input.fetchObjectOffsets(spool, start));
-        nextPartition = isWhole(start) ? findWindowEnd(start) : start + 1;
+        nextPartition = slice.hasWholePartition(start) ? findFetchEnd(start) : start + 1;
+        ExchangeSlice partitions = new ExchangeSlice(start, nextPartition, ExchangeSlice.UNKNOWN_SIZE);
         if (nextPartition == start + 1) {
-            stream = new ResumingReader(
-                    input,
-                    spool,
-                    objectOffsets == null ? input.listWholeObjects() : selectRanges(start, objectOffsets),
-                    start,
-                    start + 1);
+            SavedInput.Selection selection = await(input.selectRanges(spool, slice, start));
+            stream = new PartitionStream(
+                    new ResumingReader(
+                            input,
+                            selection.ranges(),
+                            partitions,
+                            remaining -> spool.createRangeReader(remaining, start, start + 1)),
+                    selection);
         } else {
-            PartitionWindow window = new PartitionWindow(input, spool, start, nextPartition);
-            releaseBlocks = window::close;
-            blocks = await(window.getBlocks()).iterator();
+            FetchedSlice fetched = new FetchedSlice(input, partitions, spool);
+            releaseBlocks = fetched::close;
+            blocks = fetched.awaitPart(partitions, waiter);
         }
     }
 
-    private boolean isWhole(int partition) {
-        return slice.getStartOffset(partition) == 0 && slice.getEndOffset(partition) == Long.MAX_VALUE;
-    }
-
-    private int findWindowEnd(int start) {
-        int wholeEnd = slice.partitionEnd() - (isWhole(slice.partitionEnd() - 1) ? 0 : 1);
+    private int findFetchEnd(int start) {
+        int wholeEnd = slice.partitionEnd() - (slice.hasWholePartition(slice.partitionEnd() - 1) ? 0 : 1);
         long maxBytes = spool.getReadAheadBytes();
         if (wholeEnd == start + 1 || slice.sizeBytes() <= maxBytes) {
             return wholeEnd;
@@ -131,19 +111,6 @@ public final class SliceReader implements AutoCloseable {
         return Math.max(start + 1, end);
     }
 
-    private List<ObjectRange> selectRanges(int partition, long[] offsets) {
-        List<SavedObject> objects = input.getWinners().getObjects();
-        return IntStream.range(0, objects.size())
-                .filter(index -> Math.max(slice.getStartOffset(partition), offsets[index])
-                        < Math.min(slice.getEndOffset(partition), offsets[index + 1]))
-                .mapToObj(index -> new ObjectRange(
-                        index,
-                        objects.get(index),
-                        Math.max(slice.getStartOffset(partition) - offsets[index], 0),
-                        Math.min(slice.getEndOffset(partition), offsets[index + 1]) - offsets[index]))
-                .toList();
-    }
-
     private <T> T await(CompletableFuture<T> future) {
         waiter.accept(future);
         return future.join();
@@ -153,7 +120,7 @@ public final class SliceReader implements AutoCloseable {
     public void close() {
         releaseBlocks.run();
         if (stream != null) {
-            stream.close();
+            stream.reader().close();
         }
     }
 }

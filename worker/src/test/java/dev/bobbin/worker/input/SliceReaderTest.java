@@ -135,10 +135,10 @@ class SliceReaderTest {
     private byte[] readSlice(SavedInput input, ExchangeSlice slice, Runnable afterBlock) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (SliceReader reader = new SliceReader(input, slice, spool.getClient(), TestSpool::await)) {
-            for (SliceReader.SliceBlock next = reader.readBlock(); next != null; next = reader.readBlock()) {
-                byte[] overlap = new byte[(int) next.getOverlapBytes()];
+            for (SliceBlocks.SliceBlock next = reader.readBlock(); next != null; next = reader.readBlock()) {
+                byte[] overlap = new byte[(int) next.getOverlapBytes(slice)];
                 assertThat(overlap).isNotEmpty();
-                next.block().data().slice().get((int) Math.max(0, next.start()), overlap);
+                next.block().data().slice().get((int) Math.max(0, next.getStart(slice)), overlap);
                 bytes.writeBytes(overlap);
                 afterBlock.run();
             }
