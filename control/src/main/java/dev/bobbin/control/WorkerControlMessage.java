@@ -103,7 +103,7 @@ public sealed interface WorkerControlMessage {
     /**
      * The attempt's output is synced on two spool nodes.
      *
-     * @param hedged whether they were the first two of three, so that a preferred node may be absent without having failed
+     * @param faultySpoolNodeIds those that failed the write or stayed slow in it
      * @param partitionSizesBytes empty if the output has too many partitions to report
      * @param epochMillis the worker's clock when it sent this, which gives the ages of {@code files}
      */
@@ -111,7 +111,7 @@ public sealed interface WorkerControlMessage {
             AttemptId attemptId,
             int morselCount,
             SavedObject output,
-            boolean hedged,
+            List<String> faultySpoolNodeIds,
             InlineCopy inlineCopy,
             long[] partitionSizesBytes,
             List<FileFingerprint> files,
@@ -124,7 +124,7 @@ public sealed interface WorkerControlMessage {
                     attemptId,
                     morselCount,
                     output,
-                    hedged,
+                    faultySpoolNodeIds,
                     inlineCopy,
                     partitionSizesBytes,
                     files,

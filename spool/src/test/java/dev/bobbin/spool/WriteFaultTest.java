@@ -37,6 +37,21 @@ class WriteFaultTest extends SpoolTestBase {
     }
 
     @Test
+    void reportsANodeThatFailedButNotOneThatItSkippedForThat() {
+        List<SpoolEndpoint> candidates = cluster.getEndpoints();
+        cluster.stopNode(0);
+        List<List<String>> reports = new ArrayList<>();
+        for (int taskIndex = 0; taskIndex < 5; taskIndex++) {
+            try (ObjectWriter writer = cluster.getClient().createWriter(createAttemptId(taskIndex), candidates)) {
+                SMALL.appendRuns(writer, 0, 2);
+                assertReplicated(writer.seal(4).join(), SMALL, "spool1", "spool2");
+                reports.add(writer.listFaultyNodeIds());
+            }
+        }
+        assertThat(reports).startsWith(List.of("spool0")).contains(List.of());
+    }
+
+    @Test
     void replacesBothReplicasOneAfterTheOther() {
         cluster.startNode(3, Map.of());
         try (ObjectWriter writer = startWrite(cluster.getEndpoints())) {

@@ -228,7 +228,7 @@ final class Attempt {
                     getId(),
                     retained.size(),
                     saved,
-                    writer.wasHedged(),
+                    writer.listFaultyNodeIds(),
                     writer.getInlineCopy(),
                     writer.getPartitionSizesBytes(),
                     retained.stream()

@@ -585,7 +585,7 @@ final class SimulatedWorker extends SimulatedProcess {
                                         attemptId,
                                         succeeded.morselCount(),
                                         succeeded.output(),
-                                        false,
+                                        succeeded.faultySpoolNodeIds(),
                                         InlineCopy.NONE,
                                         new long[0],
                                         files,
@@ -734,6 +734,7 @@ final class SimulatedWorker extends SimulatedProcess {
     private AttemptResult writeOutput(Attempt attempt, StoredObject object) {
         AttemptId attemptId = attempt.command.attemptId();
         List<SpoolEndpoint> replicas = new ArrayList<>();
+        List<String> faultyNodeIds = new ArrayList<>();
         ErrorCode error = SpoolErrorCode.SPOOL_WRITE_FAILED;
         for (SpoolEndpoint candidate : attempt.spoolNodes) {
             SimulatedSpoolNode node = cluster.findReachableNode(this, candidate).orElse(null);
@@ -742,8 +743,14 @@ final class SimulatedWorker extends SimulatedProcess {
                     node.writeTaskOutput(attemptId, object);
                     replicas.add(candidate);
                 } catch (BobbinException e) {
-                    error = e.getFailure().hasCode(SpoolErrorCode.SPOOL_FULL) ? SpoolErrorCode.SPOOL_FULL : error;
+                    if (e.getFailure().hasCode(SpoolErrorCode.SPOOL_FULL)) {
+                        error = SpoolErrorCode.SPOOL_FULL;
+                    } else {
+                        faultyNodeIds.add(candidate.nodeId());
+                    }
                 }
+            } else if (replicas.size() < 2) {
+                faultyNodeIds.add(candidate.nodeId());
             }
         }
         if (replicas.size() < 2) {
@@ -764,7 +771,7 @@ final class SimulatedWorker extends SimulatedProcess {
                 attemptId,
                 attempt.morselCount,
                 output,
-                false,
+                faultyNodeIds,
                 InlineCopy.NONE,
                 new long[0],
                 files,

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -293,6 +294,21 @@ class SpoolBookkeepingTest {
         cluster.runUntilDone(cluster.submit(QuerySpec.createChain(1, 40, 100)));
         assertThat(broken.disk.objects()).isNotEmpty();
         assertThat(cluster.clients).allMatch(client -> client.failure == null);
+    }
+
+    @Test
+    void spoolNodeThatFailsOnlyTheWritesOfOneMomentIsNotQuarantined() {
+        options.workerCount = 16;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.events.runFor(10_000);
+        SimulatedSpoolNode stalled = cluster.spoolNodes.getFirst();
+        stalled.failsWrites = true;
+        List<SimulatedClient> clients = Stream.generate(() -> cluster.submit(QuerySpec.createChain(1, 1, 1000)))
+                .limit(12)
+                .toList();
+        clients.forEach(cluster::runUntilDone);
+
+        assertThat(cluster.getNodeState(stalled)).isEqualTo(NodeState.ACTIVE);
     }
 
     @Test

@@ -99,9 +99,9 @@ public final class ObjectWriter implements AutoCloseable {
         stream.enableHedging();
     }
 
-    /** Returns whether the seal completed without a node that was only late. */
-    public boolean wasHedged() {
-        return stream.wasHedged();
+    /** Returns the nodes that failed this write or stayed slow in it. One that was only skipped, hedged, full or draining is not among them. */
+    public List<String> listFaultyNodeIds() {
+        return stream.listFaultyNodeIds();
     }
 
     /** Returns {@link InlineCopy#NONE} unless the object is sealed and tiny. */

@@ -11,6 +11,7 @@ import dev.bobbin.rpc.Connection;
 import dev.bobbin.rpc.Payload;
 import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.SpoolErrorCode;
+import dev.bobbin.spool.client.SlowWriteDetector.Slowness;
 import dev.bobbin.spool.data.SpoolConnections;
 import dev.bobbin.spool.data.SpoolDataMessage;
 import dev.bobbin.spool.data.SpoolDataMessage.Abort;
@@ -101,9 +102,6 @@ final class ReplicatedStream {
     private boolean hedging;
 
     @GuardedBy("this")
-    private boolean hedgeResolved;
-
-    @GuardedBy("this")
     private boolean awaitingCandidates;
 
     /** A full node that keeps the only copy of the released prefix until its replacements have it. */
@@ -168,8 +166,8 @@ final class ReplicatedStream {
         hedging = true;
     }
 
-    synchronized boolean wasHedged() {
-        return hedgeResolved;
+    synchronized List<String> listFaultyNodeIds() {
+        return candidates.listFaultyNodeIds();
     }
 
     synchronized void abort() {
@@ -343,15 +341,19 @@ final class ReplicatedStream {
                     Failure.of(SpoolErrorCode.SPOOL_WRITE_FAILED, "its address now belongs to " + node.nodeId()));
             return;
         }
+        long nowNanos = System.nanoTime();
         if (request instanceof SpoolDataMessage.Append) {
-            long chunkNanos = System.nanoTime() - target.lastProgressNanos;
-            boolean slow = slowWriteDetector.recordChunk(target.candidate, chunkNanos);
-            target.slowChunkNanos = slow ? target.slowChunkNanos + chunkNanos : 0;
+            Slowness slowness = slowWriteDetector.recordChunk(target.candidate, target.lastProgressNanos, nowNanos);
+            target.slowChunkNanos =
+                    slowness == Slowness.NONE ? 0 : target.slowChunkNanos + nowNanos - target.lastProgressNanos;
+            if (slowness == Slowness.PERSISTENT) {
+                candidates.recordFault(target.candidate);
+            }
         }
         target.node = node;
         target.hasPrefix = true;
         target.acknowledgedCount = Math.max(target.acknowledgedCount, acknowledgedCount);
-        target.lastProgressNanos = System.nanoTime();
+        target.lastProgressNanos = nowNanos;
         if (targets.stream().allMatch(each -> each.hasPrefix)) {
             releasePrefixHolder();
         }
@@ -385,7 +387,7 @@ final class ReplicatedStream {
                 targets.stream().filter(target -> target.acknowledgedCount == 0).toList();
         if (targets.size() - pending.size() == REPLICA_COUNT) {
             pending.forEach(this::abortTarget);
-            hedgeResolved = targets.removeAll(pending);
+            targets.removeAll(pending);
         } else {
             var _ = scheduler.schedule(this::addHedgeTarget, HEDGE_DELAY.toNanos(), NANOSECONDS);
         }

@@ -14,7 +14,15 @@ final class SlowWriteDetector {
     private static final int MIN_CONSECUTIVE_SLOW_COUNT = 3;
     private static final int SMOOTHING = 4;
 
-    private record Statistics(long meanNanos, int consecutiveSlowCount) {}
+    /** {@code PERSISTENT} is a slow chunk that follows other slow ones. */
+    enum Slowness {
+        NONE,
+        TRANSIENT,
+        PERSISTENT
+    }
+
+    /** @param lastSlowEndNanos when the last chunk in {@code consecutiveSlowCount} was acknowledged */
+    private record Statistics(long meanNanos, int consecutiveSlowCount, long lastSlowEndNanos) {}
 
     private final SuspectNodes suspects;
 
@@ -26,21 +34,28 @@ final class SlowWriteDetector {
     }
 
     /**
-     * Returns whether the chunk was slow.
+     * Slow chunks that overlap in time count once, since one pause of the writer or of the node delays all of them.
      *
-     * @param nanos the time from the node's previous acknowledgement, or from the sending of the chunk if that was later
+     * @param startNanos the node's previous acknowledgement for the object, or the sending of the chunk if that was later
      */
-    synchronized boolean recordChunk(SpoolEndpoint node, long nanos) {
-        Statistics previous = statisticsByNode.computeIfAbsent(node.address(), _ -> new Statistics(nanos, 0));
+    synchronized Slowness recordChunk(SpoolEndpoint node, long startNanos, long endNanos) {
+        long nanos = endNanos - startNanos;
+        Statistics previous =
+                statisticsByNode.computeIfAbsent(node.address(), _ -> new Statistics(nanos, 0, startNanos));
         boolean slow = nanos > MIN_SLOW_CHUNK_TIME.toNanos() && nanos > SLOW_FACTOR * getMedianNanos();
-        int slowCount = slow ? previous.consecutiveSlowCount() + 1 : 0;
+        boolean counts = slow && startNanos - previous.lastSlowEndNanos() >= 0;
+        int slowCount = slow ? previous.consecutiveSlowCount() + (counts ? 1 : 0) : 0;
         statisticsByNode.put(
                 node.address(),
-                new Statistics(previous.meanNanos() + (nanos - previous.meanNanos()) / SMOOTHING, slowCount));
-        if (slowCount >= MIN_CONSECUTIVE_SLOW_COUNT) {
-            suspects.add(node);
+                new Statistics(
+                        previous.meanNanos() + (nanos - previous.meanNanos()) / SMOOTHING,
+                        slowCount,
+                        counts ? endNanos : previous.lastSlowEndNanos()));
+        if (slowCount < MIN_CONSECUTIVE_SLOW_COUNT) {
+            return slow ? Slowness.TRANSIENT : Slowness.NONE;
         }
-        return slow;
+        suspects.add(node);
+        return Slowness.PERSISTENT;
     }
 
     /** Returns the mean chunk time of the median node, or 0 before the first chunk. */

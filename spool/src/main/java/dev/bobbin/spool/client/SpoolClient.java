@@ -22,7 +22,7 @@ public final class SpoolClient {
     private final SpoolConnections readConnections;
     private final ReplicaSelector replicaSelector;
     private final ReadAheadBudget readAheadBudget;
-    /** Separate from the suspects of reads, because the leader counts a failure for each node that a write skips. */
+    /** Separate from the suspects of reads, because a hedged read is no reason to move a write off its host. */
     private final SuspectNodes writeSuspects = new SuspectNodes();
 
     private final SlowWriteDetector slowWriteDetector = new SlowWriteDetector(writeSuspects);

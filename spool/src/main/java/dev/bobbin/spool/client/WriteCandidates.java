@@ -7,9 +7,11 @@ import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.SpoolErrorCode;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that one write may use, and how the used ones failed. The lock of its {@link ReplicatedStream} guards it. */
@@ -19,6 +21,7 @@ final class WriteCandidates {
     private final SuspectNodes suspects;
     private final Multiset<String> usedNodeIds = HashMultiset.create();
     private final Map<String, String> failuresByNodeId = new LinkedHashMap<>();
+    private final Set<String> faultyNodeIds = new LinkedHashSet<>();
     private List<SpoolEndpoint> nodes;
     private boolean spaceRefused;
 
@@ -72,7 +75,16 @@ final class WriteCandidates {
             usedNodeIds.setCount(node.nodeId(), MAX_USES_PER_NODE);
         } else if (!failure.hasCode(SpoolErrorCode.SPOOL_NODE_DRAINING)) {
             suspects.add(node);
+            recordFault(node);
         }
+    }
+
+    void recordFault(SpoolEndpoint node) {
+        faultyNodeIds.add(node.nodeId());
+    }
+
+    List<String> listFaultyNodeIds() {
+        return List.copyOf(faultyNodeIds);
     }
 
     /** Returns whether one of the present candidates was full. */

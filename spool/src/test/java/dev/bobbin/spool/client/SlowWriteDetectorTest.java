@@ -2,6 +2,7 @@ package dev.bobbin.spool.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.time.Duration;
@@ -16,6 +17,7 @@ class SlowWriteDetectorTest {
 
     private final SuspectNodes suspects = new SuspectNodes();
     private final SlowWriteDetector detector = new SlowWriteDetector(suspects);
+    private long nowNanos;
 
     @Test
     void onlyANodeThatStaysSlowerThanTheOthersIsSuspect() {
@@ -33,10 +35,25 @@ class SlowWriteDetectorTest {
         assertThat(NODES).noneMatch(suspects::contains);
     }
 
+    @Test
+    void onePauseThatDelaysManyConcurrentChunksMakesNoNodeSuspect() {
+        recordChunks(10, 10, 10, 10, 10);
+        for (int chunk = 0; chunk < 8; chunk++) {
+            detector.recordChunk(
+                    NODES.getFirst(),
+                    nowNanos + chunk,
+                    nowNanos + chunk + Duration.ofMillis(400).toNanos());
+        }
+        assertThat(NODES).noneMatch(suspects::contains);
+    }
+
     private void recordChunks(int... millis) {
         for (int index = 0; index < millis.length; index++) {
             detector.recordChunk(
-                    NODES.get(index), Duration.ofMillis(millis[index]).toNanos());
+                    NODES.get(index),
+                    nowNanos,
+                    nowNanos + Duration.ofMillis(millis[index]).toNanos());
         }
+        nowNanos += Duration.ofMillis(Ints.max(millis)).toNanos();
     }
 }

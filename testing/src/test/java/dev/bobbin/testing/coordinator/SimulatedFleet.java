@@ -240,7 +240,7 @@ final class SimulatedFleet implements AutoCloseable {
                         attemptId,
                         start.morselInputs().size(),
                         new SavedObject(attemptId, replicas, OBJECT_BYTES, 0, 0, 0),
-                        false,
+                        List.of(),
                         InlineCopy.NONE,
                         new long[0],
                         List.of(),

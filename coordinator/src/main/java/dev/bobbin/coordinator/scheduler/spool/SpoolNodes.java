@@ -19,8 +19,8 @@ import java.util.TreeMap;
 
 /** Every spool node that is in the log or connected, and its health. */
 public final class SpoolNodes {
-    /** Writers skip a node for 5 s after a failed write, so no failure is counted within this time of its return. */
-    private static final long WRITER_BACKOFF_MILLIS = 10_000;
+    /** No failure is counted within this time of a node's return, since the write may have met its absence. */
+    private static final long RETURN_GRACE_MILLIS = 10_000;
 
     /** A node that has been unreachable for this long no longer counts toward the size of the spool. */
     private static final long REMOVAL_TIMEOUT_MILLIS = 15 * 60_000;
@@ -161,17 +161,19 @@ public final class SpoolNodes {
         return quarantine.contains(node.getId());
     }
 
-    /** Counts a failure for each preferred node that a writer had to replace with a spare, unless the leader knows another cause. */
-    public void recordWrite(List<SpoolEndpoint> preferredNodes, SavedObject output) {
-        for (SpoolEndpoint preferred : preferredNodes) {
-            RemoteSpoolNode node = getNode(preferred);
-            if (output.replicas().contains(preferred)) {
-                quarantine.recordSuccess(node.getId());
-            } else if (node.isReachable()
-                    && context.getMillis() - node.getReachabilityChangeMillis() >= WRITER_BACKOFF_MILLIS
-                    && !isDraining(node)
-                    && node.isBelowHighWatermark()) {
-                quarantine.recordFailure(node.getId());
+    /** Counts a failure for each of {@code faultyNodeIds} unless the leader knows another cause, and a success for each other replica. */
+    public void recordWrite(SavedObject output, List<String> faultyNodeIds, long attemptStartMillis) {
+        output.replicas().stream()
+                .map(SpoolEndpoint::nodeId)
+                .filter(nodeId -> !faultyNodeIds.contains(nodeId))
+                .forEach(quarantine::recordSuccess);
+        for (String nodeId : faultyNodeIds) {
+            RemoteSpoolNode node = nodes.get(nodeId);
+            if (node != null
+                    && node.isReachable()
+                    && context.getMillis() - node.getReachabilityChangeMillis() >= RETURN_GRACE_MILLIS
+                    && !isDraining(node)) {
+                quarantine.recordFailure(nodeId, attemptStartMillis);
             }
         }
     }

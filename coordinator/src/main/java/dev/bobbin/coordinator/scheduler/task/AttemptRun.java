@@ -10,7 +10,6 @@ import dev.bobbin.coordinator.scheduler.term.StateMachine;
 import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
 import dev.bobbin.coordinator.scheduler.worker.SlotClass;
 import dev.bobbin.coordinator.state.AttemptSummary;
-import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.StageTotals;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.AttemptId;
@@ -50,11 +49,7 @@ final class AttemptRun {
      * @param spoolNodes the nodes that should get the replicas, then spares; empty for an adopted attempt
      * @param commandBytes the size of the task's inputs, and of the stage's descriptor if that was sent too
      */
-    record Assignment(List<SpoolEndpoint> spoolNodes, long commandBytes, boolean speculative) {
-        List<SpoolEndpoint> getPreferredSpoolNodes() {
-            return spoolNodes.subList(0, Math.min(spoolNodes.size(), ClusterState.REPLICA_COUNT));
-        }
-    }
+    record Assignment(List<SpoolEndpoint> spoolNodes, long commandBytes, boolean speculative) {}
 
     /**
      * What it counts for on its worker.

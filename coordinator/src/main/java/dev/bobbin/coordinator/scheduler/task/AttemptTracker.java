@@ -257,9 +257,7 @@ final class AttemptTracker {
         stage.getPartitionSizes().addSizes(attempt.getId(), result.partitionSizesBytes());
         stage.getPredictor().recordWinner(attempt, statistics);
         workers.recordSuccess(attempt.getWorker(), task.removeFailedWorkerIds());
-        if (!result.hedged()) {
-            spool.getNodes().recordWrite(attempt.getAssignment().getPreferredSpoolNodes(), output);
-        }
+        spool.getNodes().recordWrite(output, result.faultySpoolNodeIds(), attempt.getStartMillis());
         Admission admission = run.getState().getAdmission();
         AttemptStatistics logged =
                 admission != null && admission.analyze() ? statistics : statistics.withoutOperators();

@@ -18,10 +18,12 @@ public final class Quarantine {
     /** At most one node in this many is quarantined. */
     private static final int LIMIT_DIVISOR = 3;
 
+    private record FailureStreak(int count, long firstReportMillis) {}
+
     private final LeaderContext context;
     private final IntSupplier nodeCount;
     private final Consumer<String> onChanged;
-    private final Map<String, Integer> consecutiveFailureCounts = new HashMap<>();
+    private final Map<String, FailureStreak> streaksByNodeId = new HashMap<>();
     private final Set<String> nodeIds = new HashSet<>();
 
     /** @param onChanged receives the ID of a node whose quarantine has started or ended */
@@ -36,12 +38,21 @@ public final class Quarantine {
     }
 
     public void recordSuccess(String nodeId) {
-        consecutiveFailureCounts.remove(nodeId);
+        streaksByNodeId.remove(nodeId);
     }
 
     /** Counts work that failed on the node and succeeded on another. */
     public void recordFailure(String nodeId) {
-        if (consecutiveFailureCounts.merge(nodeId, 1, Integer::sum) >= FAILURE_COUNT) {
+        recordFailure(nodeId, context.getMillis());
+    }
+
+    /** One short stall fails all concurrent work, so the failure that starts a quarantine must be of work that began after the first was known. */
+    public void recordFailure(String nodeId, long workStartMillis) {
+        FailureStreak streak = streaksByNodeId.merge(
+                nodeId,
+                new FailureStreak(1, context.getMillis()),
+                (previous, _) -> new FailureStreak(previous.count() + 1, previous.firstReportMillis()));
+        if (streak.count() >= FAILURE_COUNT && workStartMillis >= streak.firstReportMillis()) {
             add(nodeId, "keeps failing work that succeeds elsewhere");
         }
     }
@@ -55,7 +66,7 @@ public final class Quarantine {
         onChanged.accept(nodeId);
         context.schedule(durationMillis, () -> {
             nodeIds.remove(nodeId);
-            consecutiveFailureCounts.remove(nodeId);
+            streaksByNodeId.remove(nodeId);
             onChanged.accept(nodeId);
         });
     }
