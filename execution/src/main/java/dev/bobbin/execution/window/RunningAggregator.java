@@ -1,5 +1,6 @@
 package dev.bobbin.execution.window;
 
+import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.core.vector.VectorBuilder;
 import dev.bobbin.execution.task.OperatorContext;
@@ -14,10 +15,15 @@ import org.jspecify.annotations.Nullable;
  * chain is cut into lanes that start from a copy of a sequentially computed state.
  */
 final class RunningAggregator extends FrameAggregator {
-    private static final int MAX_LANE_LENGTH = 48;
+    private static final int MIN_LANE_LENGTH = 48;
+
+    /** A lane of a large state is longer, so that its copy costs each frame at most about this many bytes. */
+    private static final int COPIED_BYTES_PER_FRAME = 8;
 
     /** With DISTINCT, the rows whose arguments occur for the first time in their partition. */
     private final @Nullable BitSet firstOccurrences;
+
+    private final long emptyStateBytes;
 
     private Accumulator prefix;
     private int prefixStart = -1;
@@ -30,6 +36,7 @@ final class RunningAggregator extends FrameAggregator {
         firstOccurrences = call.modifiers().distinct()
                 ? ValueIds.assign(call.arguments(), chunk, memory).findFirstOccurrences(chunk)
                 : null;
+        emptyStateBytes = createAccumulator(function, 1).getSizeBytes();
         prefix = createFrameAccumulator(1);
     }
 
@@ -39,16 +46,20 @@ final class RunningAggregator extends FrameAggregator {
         // contiguous.
         int[] laneStarts = new int[frameCount + 1];
         int laneCount = 0;
+        int maxLaneLength = Math.clamp(
+                (prefix.getSizeBytes() - emptyStateBytes) / COPIED_BYTES_PER_FRAME,
+                MIN_LANE_LENGTH,
+                Batch.TARGET_ROW_COUNT);
         for (int frame = 0; frame < frameCount; frame++) {
             if (frame == 0
                     || starts[frame] != starts[frame - 1]
                     || ends[frame] < ends[frame - 1]
-                    || frame - laneStarts[laneCount - 1] == MAX_LANE_LENGTH) {
+                    || frame - laneStarts[laneCount - 1] == maxLaneLength) {
                 laneStarts[laneCount++] = frame;
             }
         }
         laneStarts[laneCount] = frameCount;
-        int[] activeCounts = new int[MAX_LANE_LENGTH + 1];
+        int[] activeCounts = new int[maxLaneLength + 1];
         int[] laneGroups = assignGroups(laneStarts, laneCount, activeCounts);
 
         Accumulator lanes = createAccumulator(function, laneCount);
@@ -70,7 +81,7 @@ final class RunningAggregator extends FrameAggregator {
         for (int lane = 0; lane < laneCount; lane++) {
             activeCounts[laneStarts[lane + 1] - laneStarts[lane] - 1]++;
         }
-        for (int length = MAX_LANE_LENGTH - 1; length >= 0; length--) {
+        for (int length = activeCounts.length - 2; length >= 0; length--) {
             activeCounts[length] += activeCounts[length + 1];
         }
         int[] nextGroups = activeCounts.clone();

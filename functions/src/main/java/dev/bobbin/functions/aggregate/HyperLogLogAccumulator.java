@@ -15,14 +15,14 @@ import dev.bobbin.functions.kernel.Elements;
 import dev.bobbin.functions.kernel.Gatherer;
 import dev.bobbin.functions.kernel.Output;
 import io.airlift.slice.Slice;
-import io.airlift.stats.cardinality.HyperLogLog;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sketches of {@code approx_distinct}, in a form that is fast to update. A group has a hash set of {@link HyperLogLogFormat entries}
- * while it has few values, and then a byte for each register. The library computes the estimates.
+ * while it has few values, and then a byte for each register. The estimates equal the library's.
  */
 final class HyperLogLogAccumulator extends FlatAccumulator {
     private static final double DEFAULT_STANDARD_ERROR = 0.023;
@@ -42,12 +42,16 @@ final class HyperLogLogAccumulator extends FlatAccumulator {
 
     private int[] entryCounts = new int[0];
     private byte[] @Nullable [] registers = new byte[0][];
+    /** The groups that are unchanged since {@link #getResults} wrote their entries of {@link #estimates}. A running window asks after each row. */
+    private final BitSet estimatedGroups = new BitSet();
+
+    private long[] estimates = new long[0];
     private long[] hashes = new long[0];
     private int[] rows = new int[0];
     private long arrayBytes;
 
     HyperLogLogAccumulator(Type type) {
-        super(1 + Integer.BYTES + 2 * Long.BYTES + ARRAY_HEADER_BYTES);
+        super(1 + Integer.BYTES + 3 * Long.BYTES + ARRAY_HEADER_BYTES);
         this.type = type;
     }
 
@@ -71,7 +75,7 @@ final class HyperLogLogAccumulator extends FlatAccumulator {
         Buffers.fillSequence(rows, 0, values.size());
         int count = NonNullRows.retainRows(values, rows, values.size());
         count = errors == null ? count : NonNullRows.retainRows(errors, rows, count);
-        int sparseCount = addToDenseGroups(groupIds, count);
+        int sparseCount = estimatedGroups.isEmpty() ? addToDenseGroups(groupIds, count) : count;
         for (int i = 0; i < sparseCount; i++) {
             int row = rows[i];
             int groupId = groupIds[row];
@@ -111,10 +115,10 @@ final class HyperLogLogAccumulator extends FlatAccumulator {
 
     private void addEntry(int groupId, int entry) {
         byte[] dense = registers[groupId];
-        if (dense != null) {
-            HyperLogLogFormat.addEntry(dense, entry);
-        } else {
+        if (dense == null) {
             addSparseEntry(groupId, entry);
+        } else if (HyperLogLogFormat.addEntry(dense, entry)) {
+            estimatedGroups.clear(groupId);
         }
     }
 
@@ -195,6 +199,7 @@ final class HyperLogLogAccumulator extends FlatAccumulator {
         precisions[groupId] = precision;
         if (HyperLogLogFormat.isDense(sketch)) {
             byte[] dense = registers[groupId];
+            estimatedGroups.clear(groupId);
             HyperLogLogFormat.mergeRegisters(sketch, dense == null ? convertToDense(groupId) : dense);
         } else {
             HyperLogLogFormat.readEntries(sketch, entry -> addEntry(groupId, entry));
@@ -223,14 +228,24 @@ final class HyperLogLogAccumulator extends FlatAccumulator {
 
     @Override
     public Vector getResults(int firstGroupId, int count) {
-        long[] estimates = new long[count];
-        Arrays.setAll(
-                estimates,
-                i -> precisions[firstGroupId + i] == 0
-                        ? 0
-                        : HyperLogLog.newInstance(serializeSketch(firstGroupId + i))
-                                .cardinality());
-        return new LongVector(count, estimates, null);
+        long[] results = new long[count];
+        Arrays.setAll(results, i -> getEstimate(firstGroupId + i));
+        return new LongVector(count, results, null);
+    }
+
+    private long getEstimate(int groupId) {
+        byte[] dense = registers[groupId];
+        if (dense == null) {
+            return HyperLogLogFormat.estimateSparseCount(entryCounts[groupId]);
+        }
+        if (!estimatedGroups.get(groupId)) {
+            if (estimates.length <= groupId) {
+                estimates = Arrays.copyOf(estimates, registers.length);
+            }
+            estimates[groupId] = HyperLogLogFormat.estimateDenseCount(dense);
+            estimatedGroups.set(groupId);
+        }
+        return estimates[groupId];
     }
 
     @Override

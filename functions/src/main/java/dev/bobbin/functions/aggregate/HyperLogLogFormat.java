@@ -2,6 +2,7 @@ package dev.bobbin.functions.aggregate;
 
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
+import io.airlift.stats.cardinality.HyperLogLog;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
@@ -20,6 +21,7 @@ final class HyperLogLogFormat {
     private static final int PREFIX_BIT_COUNT = 26;
     private static final int ZERO_COUNT_MASK = -1 >>> PREFIX_BIT_COUNT;
     private static final int MAX_DISTANCE = 15;
+    private static final double MIN_LINEAR_COUNTING_EMPTY_FRACTION = 0.4;
     private static final long BYTE_ONES = 0x0101_0101_0101_0101L;
 
     private HyperLogLogFormat() {}
@@ -39,14 +41,37 @@ final class HyperLogLogFormat {
         return ((1 << precision) / 8 + 3) / 10 * 10 + 1;
     }
 
-    static void addEntry(byte[] registers, int entry) {
+    /** Returns whether a register has changed. */
+    static boolean addEntry(byte[] registers, int entry) {
         int precision = Integer.numberOfTrailingZeros(registers.length);
         int index = entry >>> (Integer.SIZE - precision);
         int remainingBits = (entry & ~ZERO_COUNT_MASK) << precision;
         int zeroCount = remainingBits == 0
                 ? PREFIX_BIT_COUNT - precision + (entry & ZERO_COUNT_MASK)
                 : Integer.numberOfLeadingZeros(remainingBits);
-        registers[index] = (byte) Math.max(registers[index], zeroCount + 1);
+        byte previous = registers[index];
+        registers[index] = (byte) Math.max(previous, zeroCount + 1);
+        return previous <= zeroCount;
+    }
+
+    static long estimateSparseCount(int entryCount) {
+        return estimateByEmptySlots((1 << PREFIX_BIT_COUNT) - entryCount, 1 << PREFIX_BIT_COUNT);
+    }
+
+    static long estimateDenseCount(byte[] registers) {
+        Slice registerWords = Slices.wrappedBuffer(registers);
+        int emptyCount = 0;
+        for (int index = 0; index < registers.length; index += Long.BYTES) {
+            emptyCount += Long.bitCount(markAtLeast(0, registerWords.getLong(index)) & BYTE_ONES);
+        }
+        return emptyCount > MIN_LINEAR_COUNTING_EMPTY_FRACTION * registers.length
+                ? estimateByEmptySlots(emptyCount, registers.length)
+                : HyperLogLog.newInstance(writeRegisters(registers)).cardinality();
+    }
+
+    /** Linear counting, which needs no serialized sketch. */
+    private static long estimateByEmptySlots(int emptyCount, int slotCount) {
+        return Math.round(slotCount * StrictMath.log((double) slotCount / emptyCount));
     }
 
     /** Equals {@code addEntry(registers, createEntry(hash))}. With {@code precision}, the index need not wait for the array's length. */

@@ -107,6 +107,24 @@ class HyperLogLogAccumulatorTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.26, 16", "0.023, 2048"})
+    void estimateAfterEachRowEqualsThatOfTheLibrary(double standardError, int registerCount) {
+        HyperLogLog expected = HyperLogLog.newInstance(registerCount);
+        Accumulator accumulator = accumulateRange(0, 0, standardError);
+        for (int value = 0; value < 20_000; value++) {
+            expected.addHash(XxHash64.hash(value));
+            accumulator.addToGroup(
+                    0,
+                    new Batch(
+                            1,
+                            new LongVector(1, new long[] {value}, null),
+                            ConstantVector.of(DOUBLE, Value.of(standardError), 1)));
+
+            assertThat(accumulator.getResults(0, 1).getValue(0)).isEqualTo(Value.of(expected.cardinality()));
+        }
+    }
+
     @Test
     void sketchesOfDifferentSizesAreNotMerged() {
         assertThatThrownBy(() -> accumulateRange(0, 5, 0.1)
