@@ -33,6 +33,7 @@ import dev.bobbin.planner.rewrite.EagerAggregation;
 import dev.bobbin.planner.rewrite.FieldPushdown;
 import dev.bobbin.planner.rewrite.LimitPushdown;
 import dev.bobbin.planner.rewrite.NullKeyFilters;
+import dev.bobbin.planner.rewrite.OrderedArrayEnds;
 import dev.bobbin.planner.rewrite.OuterJoinSimplifier;
 import dev.bobbin.planner.rewrite.PartitionableJoins;
 import dev.bobbin.planner.rewrite.PredicatePushdown;
@@ -120,6 +121,7 @@ public final class Optimizer {
                 new Pass("Predicate push-down", new PredicatePushdown(allocator, simplifier, true)::rewrite),
                 new Pass("Connector filter push-down", ConnectorPushdown::pushFilters),
                 pruning,
+                new Pass("Ends of ordered arrays", node -> OrderedArrayEnds.rewrite(node, outputIds, allocator)),
                 new Pass("Window ordering", WindowReorderer::rewrite),
                 new Pass("Row count folding", RowCountFolding::rewrite),
                 new Pass("Connector aggregate push-down", ConnectorPushdown::pushAggregates),
