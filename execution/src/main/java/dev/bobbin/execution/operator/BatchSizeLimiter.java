@@ -20,6 +20,7 @@ import dev.bobbin.core.vector.Vector;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,8 +128,20 @@ public final class BatchSizeLimiter implements BatchSource {
         if (sizeBytes > MAX_BATCH_BYTES || elements instanceof LongVector || elements instanceof DoubleVector) {
             return sizeBytes;
         }
+        int lastRow = arrays.size() - 1;
+        if (lastRow > 0 && repeatsOneArray(arrays)) {
+            return arrays.size() * measureArrays(arrays.gather(new int[] {lastRow}, 1));
+        }
         int[] elementRows = arrays.getElementRows();
         return sizeBytes + measureBytes(arrays.elements().gather(elementRows, elementRows.length));
+    }
+
+    /** Most batches above an {@code UNNEST} of long arrays do. */
+    private static boolean repeatsOneArray(ArrayVector arrays) {
+        return IntStream.range(0, arrays.size())
+                .allMatch(row -> !arrays.isNull(row)
+                        && arrays.starts()[row] == arrays.starts()[0]
+                        && arrays.lengths()[row] == arrays.lengths()[0]);
     }
 
     /** {@code lengths} belong to the base of {@code values}. */

@@ -37,7 +37,8 @@ public final class Coalescer implements BatchSource {
             Batch batch = input.next();
             if (batch == null) {
                 inputEnded = true;
-            } else if (batch.rowCount() < SMALL_ROW_COUNT) {
+            } else if (batch.rowCount() < SMALL_ROW_COUNT
+                    && BatchSizeLimiter.measureBytes(batch) < MAX_BUFFERED_BYTES / 2) {
                 buffer.append(batch);
             } else if (buffer.getRowCount() == 0) {
                 return batch;

@@ -23,6 +23,7 @@ import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
+import dev.bobbin.planner.logical.UnnestNode;
 import dev.bobbin.planner.logical.WindowNode;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -32,7 +33,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Evaluates an expression before an exchange if its result is narrower than the columns that it replaces, as {@code
+ * Evaluates an expression before an exchange or an {@code UNNEST} if its result is narrower than the columns that it replaces, as {@code
  * year(time)} and {@code text LIKE '%a%'} are. Only expressions that cannot fail move, since they then see more rows.
  */
 public final class ComputePushdown {
@@ -66,21 +67,28 @@ public final class ComputePushdown {
         LogicalNode operator = compute.input();
         LogicalNode input = operator.getInputs().get(inputIndex);
         BitSet exchangedIds = findExchangedIds(operator);
-        if (exchangedIds.isEmpty()
-                || estimator.estimateRowCount(operator) < MIN_KEPT_FRACTION * estimator.estimateRowCount(input)) {
+        if (!exchangedIds.isEmpty()
+                && estimator.estimateRowCount(operator) < MIN_KEPT_FRACTION * estimator.estimateRowCount(input)) {
+            exchangedIds.clear();
+        }
+        exchangedIds.or(findRepeatedIds(operator));
+        if (exchangedIds.isEmpty()) {
             return compute;
         }
+
         exchangedIds.and(input.getOutputIds());
         boolean padded = operator instanceof JoinNode join
                 && (join.kind() == JoinKind.FULL || (join.kind() == JoinKind.LEFT && inputIndex == 1));
         Set<Expression> moved = new LinkedHashSet<>();
-        BitSet keptIds = Columns.union(required, Columns.getIds(operator.getExpressions()));
+        BitSet keptIds = Columns.union(
+                required, operator instanceof UnnestNode ? new BitSet() : Columns.getIds(operator.getExpressions()));
         compute.getExpressions()
                 .forEach(expression -> collectParts(
                         expression,
                         part -> Columns.readsAny(part, exchangedIds)
                                 && Columns.readsOnly(part, exchangedIds)
                                 && !CallProperties.canFail(part)
+                                && CallProperties.isDeterministic(part)
                                 && !(padded
                                         && ExpressionProperties.getNullPropagatingIds(part)
                                                 .isEmpty()),
@@ -110,6 +118,17 @@ public final class ComputePushdown {
             case JoinNode join when estimator.isPartitioned(join) -> join.getOutputIds();
             case JoinNode join -> Columns.union(findExchangedIds(join.left()), findExchangedIds(join.right()));
             case FilterNode filter when filter.input() instanceof JoinNode -> findExchangedIds(filter.input());
+            default -> new BitSet();
+        };
+    }
+
+    /** Returns the columns that an {@code UNNEST} repeats for each element. A later copy of the rows would take quadratic time. */
+    private static BitSet findRepeatedIds(LogicalNode node) {
+        return switch (node) {
+            case UnnestNode unnest -> unnest.input().getOutputIds();
+            case JoinNode join -> Columns.union(findRepeatedIds(join.left()), findRepeatedIds(join.right()));
+            case FilterNode _, ComputeNode _, WindowNode _ ->
+                findRepeatedIds(node.getInputs().getFirst());
             default -> new BitSet();
         };
     }
