@@ -3,6 +3,7 @@ package dev.bobbin.execution.window;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.plan.node.WindowCall;
+import dev.bobbin.plan.node.WindowFrame;
 import java.util.Map;
 
 /**
@@ -15,6 +16,7 @@ import java.util.Map;
  * @param lowerRankGroupCount the earlier peer groups that have no row in the chunk
  * @param states for an aggregate call, the one intermediate state of the omitted rows in its frames
  * @param results for an aggregate call whose frame is the same for all evaluated rows, its result; it has no state then
+ * @param gaps for the frames whose offsets reach across omitted rows
  */
 record Carry(
         long earlierRowCount,
@@ -23,6 +25,12 @@ record Carry(
         long rowCount,
         long lowerRankGroupCount,
         Map<WindowCall, Vector> states,
-        Map<WindowCall, Value> results) {
-    static final Carry NONE = new Carry(0, 0, 0, 0, 0, Map.of(), Map.of());
+        Map<WindowCall, Value> results,
+        Map<WindowFrame, Gaps> gaps) {
+    static final Carry NONE = new Carry(0, 0, 0, 0, 0, Map.of(), Map.of(), Map.of());
+
+    /** The omitted rows, or peer groups, between the evaluated rows and each bound of their frames. */
+    record Gaps(long start, long end) {
+        static final Gaps NONE = new Gaps(0, 0);
+    }
 }

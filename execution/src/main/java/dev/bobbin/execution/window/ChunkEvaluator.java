@@ -39,7 +39,8 @@ record ChunkEvaluator(Window node, Chunk chunk, Carry carry, OperatorContext mem
     }
 
     private WindowFunction createFunction(WindowCall call) {
-        FrameFinder frames = new FrameFinder(call.frame(), node.orderKeys(), chunk);
+        FrameFinder frames = new FrameFinder(
+                call.frame(), carry.gaps().getOrDefault(call.frame(), Carry.Gaps.NONE), node.orderKeys(), chunk);
         return switch (call.getKind()) {
             case POSITION, RANK -> new RankingFunctions(carry).create(call, chunk);
             case NEIGHBOR, FRAME_VALUE -> createValueFunction(call.name(), new ValueFunctions(call, chunk), frames);

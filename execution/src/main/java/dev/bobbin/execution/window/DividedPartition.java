@@ -63,7 +63,7 @@ final class DividedPartition {
         return summaries.get(index);
     }
 
-    /** Returns the state of each range for the unbounded aggregate with the index {@code stateIndex}. */
+    /** Returns the state of each range for the summarized aggregate with the index {@code stateIndex}. */
     Vector getStates(int stateIndex) {
         return rows.getColumn(FIRST_KEY_COLUMN + window.getKeyColumns().size() + stateIndex);
     }

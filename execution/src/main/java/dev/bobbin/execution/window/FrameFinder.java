@@ -23,12 +23,14 @@ final class FrameFinder {
     }
 
     private final WindowFrame frame;
+    private final Carry.Gaps gaps;
     private final List<SortKey> orderKeys;
     private final Chunk chunk;
     private @Nullable RankedBits peerGroups;
 
-    FrameFinder(WindowFrame frame, List<SortKey> orderKeys, Chunk chunk) {
+    FrameFinder(WindowFrame frame, Carry.Gaps gaps, List<SortKey> orderKeys, Chunk chunk) {
         this.frame = frame;
+        this.gaps = gaps;
         this.orderKeys = orderKeys;
         this.chunk = chunk;
     }
@@ -66,9 +68,10 @@ final class FrameFinder {
     }
 
     /** Returns the signed distance from each row, or from its peer group, to the start of the bounding one. */
-    private static long[] readOffsets(WindowBatch batch, Bound bound, boolean isEnd) {
+    private long[] readOffsets(WindowBatch batch, Bound bound, boolean isEnd) {
         LongVector values = batch.getLongs(requireNonNull(bound.column()));
         long[] offsets = new long[values.size()];
+        long gap = isEnd ? gaps.end() : gaps.start();
         for (int i = 0; i < offsets.length; i++) {
             if (values.isNull(i) || values.values()[i] < 0) {
                 throw new BobbinException(
@@ -76,7 +79,7 @@ final class FrameFinder {
                         "Window frame %s offset must not be %s"
                                 .formatted(isEnd ? "ending" : "starting", values.isNull(i) ? "null" : "negative"));
             }
-            long distance = Math.min(values.values()[i], Integer.MAX_VALUE);
+            long distance = Math.min(values.values()[i] - gap, Integer.MAX_VALUE);
             offsets[i] = (bound.type() == BoundType.PRECEDING ? -distance : distance) + (isEnd ? 1 : 0);
         }
         return offsets;

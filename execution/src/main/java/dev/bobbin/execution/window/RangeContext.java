@@ -4,10 +4,12 @@ import dev.bobbin.core.vector.LongRange;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.execution.window.RangeSummary.ColumnSummary;
+import dev.bobbin.functions.WindowStates;
 import dev.bobbin.functions.kernel.Accumulator;
 import dev.bobbin.plan.node.Window;
 import dev.bobbin.plan.node.WindowCall;
 import dev.bobbin.plan.node.WindowFrame;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -18,8 +20,8 @@ import java.util.stream.IntStream;
 
 /**
  * Chooses the ranges of a partition that are loaded to evaluate the ranges {@code [start, end)}, and reduces the others
- * to a {@link Carry}. Every frame bound with an offset lies in the loaded ranges next to the evaluated ones, and every
- * row that a value function returns is loaded. Either the evaluated ranges all tie, or none splits a peer group.
+ * to a {@link Carry}. Every frame bound with an offset lies in a loaded range, and every row that a value function returns or
+ * an aggregate without states reads is loaded. Either the evaluated ranges all tie, or none splits a peer group.
  */
 final class RangeContext {
     private static final int BACKWARD = -1;
@@ -59,37 +61,86 @@ final class RangeContext {
             loadOutwards(call.name().equals("lag") ? BACKWARD : FORWARD, getOrdinal(call), getValueCounter(call));
         } else if (call.usesFrame()) {
             WindowFrame frame = call.frame();
-            List.of(frame.start(), frame.end()).forEach(bound -> loadBound(frame.unit(), bound));
+            for (WindowFrame.Bound bound : List.of(frame.start(), frame.end())) {
+                if (bound.column() != null) {
+                    loadBound(locateBound(frame.unit(), bound), WindowStates.isSummarized(call));
+                }
+            }
             if (call.getKind() == WindowCall.Kind.FRAME_VALUE) {
                 loadFrameValue(call);
             }
         }
     }
 
-    private void loadBound(WindowFrame.Unit unit, WindowFrame.Bound bound) {
-        Integer column = bound.column();
-        if (column == null) {
-            return;
-        }
-        ColumnSummary values = summarizeEvaluated(column);
-        int direction = bound.type() == WindowFrame.BoundType.PRECEDING ? BACKWARD : FORWARD;
-        switch (unit) {
-            case ROWS -> loadOutwards(direction, values.maximum(), RangeSummary::rowCount);
-            case GROUPS -> loadOutwards(direction, values.maximum(), RangeSummary::peerGroupCount);
-            case RANGE -> loadReachedKeys(values.prefixes());
-        }
+    /** Loads the ranges that a bound may lie in. Without {@code hasStates}, it also loads those between them and the evaluated ones. */
+    private void loadBound(int[] sides, boolean hasStates) {
+        selectRanges(index -> sides[index] == 0 || (!hasStates && isBetween(sides, index)))
+                .forEach(loaded::set);
     }
 
-    /** Loads all ranges between the evaluated ones and the farthest bound. */
-    private void loadReachedKeys(LongRange bounds) {
-        int keyColumn = window.orderKeys().getFirst().column();
-        for (int index = 0; index < partition.getRangeCount(); index++) {
-            LongRange keys =
-                    partition.getSummary(index).columns().get(keyColumn).prefixes();
-            if (index < start ? keys.maximum() >= bounds.minimum() : keys.minimum() <= bounds.maximum()) {
-                loaded.set(index);
+    private boolean isBetween(int[] sides, int index) {
+        return index < start ? sides[index] == FORWARD : index >= end && sides[index] == BACKWARD;
+    }
+
+    /**
+     * Returns for each range {@link #BACKWARD} if it precedes {@code bound} for all evaluated rows, {@link #FORWARD} if it
+     * follows, and otherwise 0.
+     */
+    private int[] locateBound(WindowFrame.Unit unit, WindowFrame.Bound bound) {
+        int[] sides = new int[partition.getRangeCount()];
+        Integer column = bound.column();
+        if (column == null) {
+            Arrays.setAll(sides, index -> switch (bound.type()) {
+                case UNBOUNDED_PRECEDING -> FORWARD;
+                case UNBOUNDED_FOLLOWING -> BACKWARD;
+                default -> compareRanges(new LongRange(index, index), new LongRange(start, end - 1));
+            });
+        } else if (unit == WindowFrame.Unit.RANGE) {
+            LongRange bounds = summarizeEvaluated(column).prefixes();
+            int keyColumn = window.orderKeys().getFirst().column();
+            Arrays.setAll(
+                    sides,
+                    index -> compareRanges(
+                            partition.getSummary(index).columns().get(keyColumn).prefixes(), bounds));
+        } else {
+            long[] positions = new long[sides.length + 1];
+            for (int index = 0; index < sides.length; index++) {
+                positions[index + 1] = positions[index] + countUnits(unit, index);
             }
+            // The evaluation rejects null and negative offsets.
+            LongRange offsets = summarizeEvaluated(column).offsets();
+            long farthest = Math.clamp(offsets.maximum(), 0, positions[sides.length]);
+            long nearest = Math.clamp(offsets.minimum(), 0, farthest);
+            LongRange bounds = bound.type() == WindowFrame.BoundType.PRECEDING
+                    ? new LongRange(positions[start] - farthest, positions[end] - 1 - nearest)
+                    : new LongRange(positions[start] + nearest, positions[end] - 1 + farthest);
+            Arrays.setAll(
+                    sides, index -> compareRanges(new LongRange(positions[index], positions[index + 1] - 1), bounds));
         }
+        return sides;
+    }
+
+    private static int compareRanges(LongRange left, LongRange right) {
+        if (left.maximum() < right.minimum()) {
+            return BACKWARD;
+        }
+        return left.minimum() > right.maximum() ? FORWARD : 0;
+    }
+
+    private long countUnits(WindowFrame.Unit unit, int index) {
+        RangeSummary summary = partition.getSummary(index);
+        return unit == WindowFrame.Unit.ROWS ? summary.rowCount() : summary.peerGroupCount();
+    }
+
+    /** Returns the omitted rows or peer groups between the evaluated rows and {@code bound}. */
+    private long countGap(WindowFrame.Unit unit, WindowFrame.Bound bound) {
+        if (bound.column() == null || unit == WindowFrame.Unit.RANGE) {
+            return 0;
+        }
+        int[] sides = locateBound(unit, bound);
+        return selectRanges(index -> !loaded.get(index) && isBetween(sides, index))
+                .mapToLong(index -> countUnits(unit, index))
+                .sum();
     }
 
     /** Loads the rows that a search for a value reaches from an unbounded end of the frame, or towards one. */
@@ -128,7 +179,7 @@ final class RangeContext {
     /** Returns the largest number of values that a value function counts to find its result. */
     private long getOrdinal(WindowCall call) {
         return call.arguments().size() > 1
-                ? summarizeEvaluated(call.arguments().get(1)).maximum()
+                ? summarizeEvaluated(call.arguments().get(1)).offsets().maximum()
                 : 1;
     }
 
@@ -148,11 +199,14 @@ final class RangeContext {
         IntPredicate omitted = index -> !loaded.get(index);
         Map<WindowCall, Vector> states = new HashMap<>();
         Map<WindowCall, Value> results = new HashMap<>();
-        List<WindowCall> stateCalls = window.getUnboundedAggregates();
+        Map<WindowFrame, Carry.Gaps> gaps = new HashMap<>();
+        List<WindowCall> stateCalls = WindowStates.listSummarizedCalls(window);
         for (int i = 0; i < stateCalls.size(); i++) {
             WindowCall call = stateCalls.get(i);
-            IntPredicate inFrames = index -> isInFrames(call.frame(), index);
-            if (hasOneFrame(call.frame())) {
+            WindowFrame frame = call.frame();
+            gaps.put(frame, new Carry.Gaps(countGap(frame.unit(), frame.start()), countGap(frame.unit(), frame.end())));
+            IntPredicate inFrames = selectFrameRanges(frame);
+            if (hasOneFrame(frame)) {
                 // All tasks with this frame merge the same states in the same order, so they break ties and round
                 // alike.
                 results.put(call, mergeStates(i, inFrames).getResults(0, 1).getValue(0));
@@ -168,7 +222,8 @@ final class RangeContext {
                 countPeerGroups(this::hasLowerRank)
                         - countPeerGroups(index -> hasLowerRank(index) && loaded.get(index)),
                 states,
-                results);
+                results,
+                gaps);
     }
 
     /** Returns whether all evaluated rows have the same frame, which consists of whole ranges and which other tasks may have too. */
@@ -183,18 +238,21 @@ final class RangeContext {
         return index < start && !partition.areTied(index, start);
     }
 
-    /** Returns whether an omitted range is in the frames of the evaluated rows. It is in all of them or in none. */
-    private boolean isInFrames(WindowFrame frame, int index) {
-        return (index < start ? frame.hasUnboundedStart() : frame.hasUnboundedEnd())
-                || (frame.unit() != WindowFrame.Unit.ROWS && partition.areTied(index, start));
+    /** Selects the ranges that are in the frames of all evaluated rows. An omitted range is in all of them or in none. */
+    private IntPredicate selectFrameRanges(WindowFrame frame) {
+        int[] startSides = locateBound(frame.unit(), frame.start());
+        int[] endSides = locateBound(frame.unit(), frame.end());
+        boolean hasPeers = frame.unit() != WindowFrame.Unit.ROWS && partition.splitsPeerGroup(start);
+        return index -> (startSides[index] == FORWARD && endSides[index] == BACKWARD)
+                || (hasPeers && partition.areTied(index, start));
     }
 
-    /** Merges the selected ranges' states of the unbounded aggregate with the index {@code stateIndex}, in range order. */
+    /** Merges the selected ranges' states of the summarized aggregate with the index {@code stateIndex}, in range order. */
     private Accumulator mergeStates(int stateIndex, IntPredicate selection) {
         int[] indexes = selectRanges(selection).toArray();
         Accumulator merged = FrameAggregator.createAccumulator(
                 FrameAggregator.getFunction(
-                        window.getUnboundedAggregates().get(stateIndex),
+                        WindowStates.listSummarizedCalls(window).get(stateIndex),
                         window.input().getOutputTypes()),
                 1);
         merged.merge(new int[indexes.length], partition.getStates(stateIndex).gather(indexes, indexes.length));

@@ -13,6 +13,7 @@ import dev.bobbin.execution.operator.Sources;
 import dev.bobbin.execution.sort.RowOrder;
 import dev.bobbin.execution.task.OperatorContext;
 import dev.bobbin.execution.window.RangeSummary.ColumnSummary;
+import dev.bobbin.functions.WindowStates;
 import dev.bobbin.functions.kernel.Accumulator;
 import dev.bobbin.plan.node.RangeSummaries;
 import dev.bobbin.plan.node.SortKey;
@@ -46,7 +47,7 @@ public final class RangeSummarizer {
         this.context = context;
         window = node.window();
         types = window.input().getOutputTypes();
-        stateCalls = window.getUnboundedAggregates();
+        stateCalls = WindowStates.listSummarizedCalls(window);
         window.calls().forEach(this::addStatistics);
         NavigableSet<Integer> columns = new TreeSet<>(window.getKeyColumns());
         List.of(countedColumns, offsetColumns, prefixColumns).forEach(columns::addAll);
@@ -133,9 +134,7 @@ public final class RangeSummarizer {
                                 .filter(row -> !values.isNull(row))
                                 .count()
                         : 0,
-                offsetColumns.contains(column)
-                        ? LongRange.of((LongVector) values.flatten()).maximum()
-                        : 0,
+                offsetColumns.contains(column) ? LongRange.of((LongVector) values.flatten()) : LongRange.EMPTY,
                 prefixColumns.contains(column) ? getPrefixRange(values) : LongRange.EMPTY);
     }
 

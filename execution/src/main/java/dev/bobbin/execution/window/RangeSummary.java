@@ -15,20 +15,20 @@ import java.util.stream.Stream;
  */
 record RangeSummary(int range, long rowCount, long peerGroupCount, List<ColumnSummary> columns) {
     private static final int HEADER_LENGTH = 3;
-    private static final int COLUMN_LENGTH = 4;
+    private static final int COLUMN_LENGTH = 5;
 
     /**
      * The statistics of one column.
      *
-     * @param maximum the largest value of an offset column
+     * @param offsets the values of an offset column
      * @param prefixes the order prefixes of a column that is the sort key or a RANGE bound
      */
-    record ColumnSummary(long nonNullCount, long maximum, LongRange prefixes) {
-        static final ColumnSummary EMPTY = new ColumnSummary(0, 0, LongRange.EMPTY);
+    record ColumnSummary(long nonNullCount, LongRange offsets, LongRange prefixes) {
+        static final ColumnSummary EMPTY = new ColumnSummary(0, LongRange.EMPTY, LongRange.EMPTY);
 
         ColumnSummary merge(ColumnSummary other) {
             return new ColumnSummary(
-                    nonNullCount + other.nonNullCount, Math.max(maximum, other.maximum), prefixes.span(other.prefixes));
+                    nonNullCount + other.nonNullCount, offsets.span(other.offsets), prefixes.span(other.prefixes));
         }
     }
 
@@ -36,7 +36,8 @@ record RangeSummary(int range, long rowCount, long peerGroupCount, List<ColumnSu
         Stream<Long> columnValues = columns.stream()
                 .flatMap(column -> Stream.of(
                         column.nonNullCount(),
-                        column.maximum(),
+                        column.offsets().minimum(),
+                        column.offsets().maximum(),
                         column.prefixes().minimum(),
                         column.prefixes().maximum()));
         return new Value.ArrayValue(
@@ -56,7 +57,9 @@ record RangeSummary(int range, long rowCount, long peerGroupCount, List<ColumnSu
                 values[2],
                 IntStream.iterate(HEADER_LENGTH, index -> index < values.length, index -> index + COLUMN_LENGTH)
                         .mapToObj(index -> new ColumnSummary(
-                                values[index], values[index + 1], new LongRange(values[index + 2], values[index + 3])))
+                                values[index],
+                                new LongRange(values[index + 1], values[index + 2]),
+                                new LongRange(values[index + 3], values[index + 4])))
                         .toList());
     }
 }

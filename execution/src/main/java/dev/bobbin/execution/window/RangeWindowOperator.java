@@ -49,7 +49,7 @@ public final class RangeWindowOperator {
 
     /** Divides the task's ranges of {@code partition} into runs whose ranges all tie, or split no peer group. */
     private static List<RangeContext> listRuns(Window node, DividedPartition partition, RangeReader ranges) {
-        int[] indexes = IntStream.range(0, partition.getRangeCount())
+        int[] indexes = IntStream.range(0, countNeededRanges(node, partition))
                 .filter(index -> ranges.isOwnRange(partition.getSummary(index).range()))
                 .toArray();
         List<RangeContext> runs = new ArrayList<>();
@@ -60,6 +60,29 @@ public final class RangeWindowOperator {
             }
         }
         return runs;
+    }
+
+    /** Returns the number of ranges before the first one whose rows all exceed the rank limit. */
+    private static int countNeededRanges(Window node, DividedPartition partition) {
+        Long limit = node.rankLimit();
+        if (limit == null) {
+            return partition.getRangeCount();
+        }
+        String name = node.calls().getFirst().name();
+        int count = 0;
+        for (long lastRank = 0; count < partition.getRangeCount(); count++) {
+            boolean continuesPeers = count > 0 && !name.equals("row_number") && partition.areTied(count - 1, count);
+            if (lastRank >= limit && !continuesPeers) {
+                break;
+            }
+            RangeSummary summary = partition.getSummary(count);
+            if (!name.equals("dense_rank")) {
+                lastRank += summary.rowCount();
+            } else if (!continuesPeers) {
+                lastRank += summary.peerGroupCount();
+            }
+        }
+        return count;
     }
 
     private static boolean endsRun(DividedPartition partition, int index) {

@@ -10,7 +10,7 @@ import java.util.List;
  * Returns one row for each non-empty range that the input of {@code window} reads, for a {@link RangeWindow}. The
  * columns are an array of statistics, the partition and order keys of one of the range's rows, and the states.
  *
- * @param stateTypes the intermediate type of each call that {@link WindowCall#isUnboundedAggregate()}
+ * @param stateTypes the intermediate type of each summarized aggregate
  */
 public record RangeSummaries(Window window, List<Type> stateTypes) implements UnaryNode {
     @Override

@@ -60,7 +60,10 @@ public record Window(
                 .toList();
     }
 
-    public List<WindowCall> getUnboundedAggregates() {
-        return calls.stream().filter(WindowCall::isUnboundedAggregate).toList();
+    /** Returns the number of rows that the rank limit keeps at most, if that is known. */
+    public @Nullable Long findRowLimit() {
+        return rankLimit != null && partitionKeys.isEmpty() && calls.getFirst().getKind() == WindowCall.Kind.POSITION
+                ? rankLimit
+                : null;
     }
 }

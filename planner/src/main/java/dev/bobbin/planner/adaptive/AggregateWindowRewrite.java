@@ -2,7 +2,7 @@ package dev.bobbin.planner.adaptive;
 
 import dev.bobbin.core.type.Type;
 import dev.bobbin.functions.FunctionRegistry;
-import dev.bobbin.functions.signature.FunctionProperty;
+import dev.bobbin.functions.WindowStates;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.Aggregate;
 import dev.bobbin.plan.node.AggregateCall;
@@ -10,10 +10,13 @@ import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.JoinKey;
 import dev.bobbin.plan.node.JoinType;
 import dev.bobbin.plan.node.PlanNode;
+import dev.bobbin.plan.node.SortKey;
 import dev.bobbin.plan.node.Window;
 import dev.bobbin.plan.node.WindowCall;
+import dev.bobbin.planner.logical.Columns;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Replaces aggregates over whole window partitions by an aggregation that is joined back. Both of these can divide a hot key. */
 final class AggregateWindowRewrite {
@@ -23,13 +26,8 @@ final class AggregateWindowRewrite {
     static boolean supports(Window window) {
         return window.calls().stream()
                 .allMatch(call -> call.getKind() == WindowCall.Kind.AGGREGATE
-                        && call.modifiers().isMergeable()
-                        && isOrderInsensitive(call)
+                        && (!call.modifiers().distinct() || window.orderKeys().isEmpty())
                         && call.frame().coversPartition(!window.orderKeys().isEmpty()));
-    }
-
-    static boolean isOrderInsensitive(WindowCall call) {
-        return FunctionRegistry.hasProperty(call.name(), FunctionProperty.IGNORES_ORDER);
     }
 
     /** Rewrites a window whose input is saved, so that reading it twice gives the same rows. */
@@ -41,7 +39,7 @@ final class AggregateWindowRewrite {
                 Aggregate.Step.SINGLE,
                 keys,
                 window.calls().stream()
-                        .map(call -> toAggregateCall(call, types))
+                        .map(call -> toAggregateCall(call, window))
                         .toList(),
                 rowCount);
         List<JoinKey> joinKeys = IntStream.range(0, keys.size())
@@ -57,16 +55,19 @@ final class AggregateWindowRewrite {
         return new Join(JoinType.INNER, window.input(), totals, joinKeys, Expression.TRUE, outputColumns, rowCount);
     }
 
-    private static AggregateCall toAggregateCall(WindowCall call, List<Type> inputTypes) {
-        List<Type> argumentTypes =
-                call.arguments().stream().map(inputTypes::get).toList();
+    private static AggregateCall toAggregateCall(WindowCall call, Window window) {
+        List<Type> argumentTypes = Columns.selectByIndex(window.input().getOutputTypes(), call.getFunctionArguments());
+        Stream<SortKey> callOrder = call.modifiers().orderBy().stream()
+                .map(key -> new SortKey(call.arguments().get(key.column()), key.ascending(), key.nullsFirst()));
         return new AggregateCall(
                 call.name(),
-                call.arguments(),
+                call.getFunctionArguments(),
                 argumentTypes,
                 null,
-                false,
-                List.of(),
+                call.modifiers().distinct(),
+                WindowStates.canMergeInAnyOrder(call)
+                        ? List.of()
+                        : Stream.concat(callOrder, window.orderKeys().stream()).toList(),
                 FunctionRegistry.getAggregate(call.name(), argumentTypes).getIntermediateType(),
                 call.resultType());
     }

@@ -4,7 +4,9 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.node.Limit;
 import dev.bobbin.plan.node.PlanNode;
@@ -12,14 +14,18 @@ import dev.bobbin.plan.node.Project;
 import dev.bobbin.plan.node.Sort;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.node.Union;
+import dev.bobbin.plan.node.Window;
+import dev.bobbin.plan.node.WindowCall;
+import dev.bobbin.plan.node.WindowModifiers;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.StageOutput;
+import dev.bobbin.planner.logical.WindowInvocation;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Distributes sorts and limits. The rows of a sorted pipeline are in order if its tasks are read in index order. */
 record OrderDistributor(Distributor distributor, StepBuilder step) {
-    private static final long MAX_TOP_N_ROW_COUNT = 100_000;
+    private static final long MAX_SINGLE_SCAN_ROW_COUNT = 100_000;
     /** The factor by which each round of a limited scan reads more splits than the one before. */
     private static final int ROUND_GROWTH = 16;
 
@@ -37,18 +43,49 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
             if (limit == null) {
                 return distributeFullSort(sort, input);
             }
-            if (limit > MAX_TOP_N_ROW_COUNT) {
-                return new Deferred(new Limit(appendSort(sort, step.addSampledStage(input)), 0, limit));
-            }
-            Estimate estimate = input.estimate()
-                    .limit((double) limit * step.getCosts().limits().width());
-            return new Deferred(
-                    sort.withInput(step.addGatheredStage(input.withRoot(sort.withInput(input.root()), estimate))));
+            return fitsOneTask((double) limit)
+                    ? distributeSmallTopN(sort, limit, input)
+                    : distributeLargeTopN(sort, limit, input);
         });
     }
 
-    private static Sort appendSort(Sort sort, PlanNode input) {
-        return new Sort(input, sort.keys(), null);
+    private boolean fitsOneTask(double rowCount) {
+        return step.getCosts().fitsOneTask(Estimate.ofRows(rowCount, RowSize.of(List.of())));
+    }
+
+    /** Each task keeps its best rows. If those are too many for the last task, a step between them merges some tasks' rows each. */
+    private Distribution distributeSmallTopN(Sort sort, long limit, Pipeline input) {
+        int width = step.getCosts().limits().width();
+        Sort partial = sort.withInput(input.root());
+        if (!(sort.input() instanceof ExchangeRead && input.source() instanceof TaskSource.Producers)) {
+            Pipeline best = input.withRoot(partial, input.estimate().limit((double) limit * width));
+            return new Deferred(sort.withInput(step.addStage(best, new StageOutput.Single())));
+        }
+        // With this many tasks, each of them reads as many rows as the last one.
+        double rowCount = input.estimate().rowCount();
+        int taskCount = Math.clamp(Math.round(Math.sqrt(rowCount / Math.max(1, limit))), 1, width);
+        if (fitsOneTask(rowCount - rowCount / taskCount - (double) limit * taskCount)) {
+            return step.toSingleTask(input).withRoot(partial, input.estimate().limit((double) limit));
+        }
+        TaskSource tasks = new TaskSource.Assigned(
+                step.getTaskPlanner().readAll(input.source()),
+                step.getTaskPlanner().planEqualTasks(input, taskCount));
+        return new Deferred(sort.withInput(step.addGatheredStage(
+                new Pipeline(partial, tasks, Partitioning.NONE, input.estimate().limit((double) limit * taskCount)))));
+    }
+
+    /** A limited {@code row_number} returns its rows in order, from as many tasks as have ranges within the limit. */
+    private Deferred distributeLargeTopN(Sort sort, long limit, Pipeline input) {
+        WindowCall rowNumber = new WindowCall(
+                WindowInvocation.ROW_NUMBER,
+                List.of(),
+                WindowInvocation.WHOLE_PARTITION,
+                WindowModifiers.NONE,
+                SimpleType.BIGINT);
+        Window window = new Window(sort.input(), List.of(), sort.keys(), List.of(rowNumber), limit);
+        return new Deferred(new Project(
+                window.withInput(new WindowDistributor(distributor, step, window).addInputStage(input)),
+                List.copyOf(Expressions.referenceAll(sort.getOutputTypes()))));
     }
 
     /** Takes three steps: save the rows with a sample, partition them by the sample's quantiles, and sort each range. */
@@ -121,14 +158,19 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
                         .allMatch(node -> node instanceof Project
                                 || (node instanceof TableScan scan
                                         && scan.filter().equals(Expression.TRUE)))
-                && neededRowCount <= MAX_TOP_N_ROW_COUNT
+                && neededRowCount <= MAX_SINGLE_SCAN_ROW_COUNT
                 && input.source() instanceof TaskSource.Splits source
                 && source.splits().size() <= step.getCosts().limits().width() * ROUND_GROWTH;
     }
 
-    private Pipeline applyLimit(Limit limit, Pipeline input) {
-        return step.toSingleTask(input)
+    /** Many remaining rows are saved, so that the operators above can divide them again. */
+    private Distribution applyLimit(Limit limit, Pipeline input) {
+        Pipeline limited = step.toSingleTask(input)
                 .withRoot(limit.withInput(input.root()), input.estimate().limit((double) limit.count()));
+        return fitsOneTask(limited.estimate().rowCount())
+                        || limited.root().getOutputTypes().isEmpty()
+                ? limited
+                : new Deferred(step.addStage(limited, new StageOutput.Single()));
     }
 
     /** Returns all inputs but the last, if {@code node} is a union and those are reads of gathered stages. */

@@ -3,6 +3,7 @@ package dev.bobbin.planner.adaptive;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.functions.FunctionRegistry;
+import dev.bobbin.functions.WindowStates;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.node.PlanNode;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * quantiles of a sample, each range is summarized, and each task evaluates some ranges with all summaries.
  */
 record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
-    /** Further aggregates with a small state that may be merged in any order. The order only decides among ties. */
-    private static final Set<String> CHOOSING_AGGREGATES = Set.of("min_by", "max_by", "any_value", "arbitrary");
-
     private static final int RANGES_PER_HASH_PARTITION = 4;
 
     /** A rank filter leaves few rows, and a task waits for the spool even for an empty range. */
@@ -46,6 +43,9 @@ record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
     /** Once a stage has ranges, each partition with this many threads' shares of the rows gets some. */
     private static final double MIN_DIVIDED_SHARE_COUNT = 0.5;
 
+    /** If a row limit keeps less of the rows, they are saved, so that the operators above get all threads again. */
+    private static final double MIN_EVALUATED_FRACTION = 0.25;
+
     /** Bounds the size of the plan, which has a read for each span of hot partitions and for each gap between two. */
     private static final int MAX_HOT_SPAN_COUNT = 16;
 
@@ -53,11 +53,7 @@ record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
     private record Span(int start, int end) {}
 
     static boolean supports(Window window) {
-        return window.getUnboundedAggregates().stream()
-                .allMatch(call -> call.modifiers().isMergeable()
-                        && (AggregateWindowRewrite.isOrderInsensitive(call)
-                                || (CHOOSING_AGGREGATES.contains(call.name())
-                                        && call.arguments().size() <= 2)));
+        return WindowStates.listSummarizedCalls(window).stream().allMatch(WindowStates::canMergeInAnyOrder);
     }
 
     /** Divides a window without partition keys. {@code rows} is the pipeline of the sampled stage {@code read}. */
@@ -208,13 +204,13 @@ record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
     private static boolean canSplitPeerGroups(WindowCall call) {
         return !call.dependsOnPeers()
                 || call.getKind() == WindowCall.Kind.RANK
-                || (call.isUnboundedAggregate()
+                || (WindowStates.isSummarized(call)
                         && call.frame().getBoundColumns().isEmpty());
     }
 
     private static List<Type> getStateTypes(Window window) {
         List<Type> types = window.input().getOutputTypes();
-        return window.getUnboundedAggregates().stream()
+        return WindowStates.listSummarizedCalls(window).stream()
                 .map(call -> FunctionRegistry.getAggregate(
                                 call.name(),
                                 call.arguments().stream().map(types::get).toList())
@@ -237,11 +233,14 @@ record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
         SharedRead summaries = new SharedRead(
                 step.share((Pipeline) distributor.distribute(node.summaries(), List.of())),
                 node.summaries().getOutputTypes());
-        return new Pipeline(
-                node.withInputs(List.of(ranges.root(), summaries)),
-                ranges.source(),
-                Partitioning.NONE,
-                WindowDistributor.estimateOutput(node.window(), ranges.estimate()));
+        Estimate output = WindowDistributor.estimateOutput(node.window(), ranges.estimate());
+        Pipeline evaluated = new Pipeline(
+                node.withInputs(List.of(ranges.root(), summaries)), ranges.source(), Partitioning.NONE, output);
+        boolean usesFewTasks =
+                output.rowCount() < MIN_EVALUATED_FRACTION * ranges.estimate().rowCount();
+        return usesFewTasks && !step.getCosts().fitsOneTask(output.withWork(output.rowCount()))
+                ? new Deferred(step.addStage(evaluated, new StageOutput.Single()))
+                : evaluated;
     }
 
     private Pipeline readRanges(RangeWindow node) {

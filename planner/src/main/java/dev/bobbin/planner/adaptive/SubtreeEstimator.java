@@ -8,9 +8,11 @@ import dev.bobbin.plan.node.Filter;
 import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.Limit;
 import dev.bobbin.plan.node.PlanNode;
+import dev.bobbin.plan.node.RangeWindow;
 import dev.bobbin.plan.node.Sort;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.node.Values;
+import dev.bobbin.plan.node.Window;
 
 /** Estimates the output of a subtree of the remaining plan that has no pipeline yet. */
 record SubtreeEstimator(StepBuilder step) {
@@ -45,11 +47,18 @@ record SubtreeEstimator(StepBuilder step) {
             case Limit limit -> Math.min((double) limit.count(), estimateRowCount(limit.input(), selectivity));
             case Sort sort
             when sort.limit() != null -> Math.min((double) sort.limit(), estimateRowCount(sort.input(), selectivity));
+            case Window window -> limitRowCount(window, estimateRowCount(window.input(), selectivity));
+            case RangeWindow divided -> estimateRowCount(divided.window(), selectivity);
             default ->
                 node.getInputs().stream()
                         .mapToDouble(input -> estimateRowCount(input, selectivity))
                         .sum();
         };
+    }
+
+    private static double limitRowCount(Window window, double rowCount) {
+        Long limit = window.findRowLimit();
+        return limit == null ? rowCount : Math.min((double) limit, rowCount);
     }
 
     /** Returns whether a predicate removes rows from the subtree's output. */
@@ -61,6 +70,8 @@ record SubtreeEstimator(StepBuilder step) {
             case Sort sort -> sort.limit() != null;
             case Filter filter -> !PlanTrees.keepsMostRows(filter);
 
+            case Window window -> window.findRowLimit() != null;
+            case RangeWindow divided -> divided.window().findRowLimit() != null;
             case Limit _ -> true;
             default -> false;
         });

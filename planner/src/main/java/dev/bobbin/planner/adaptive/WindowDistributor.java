@@ -2,6 +2,7 @@ package dev.bobbin.planner.adaptive;
 
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.node.RankFilter;
+import dev.bobbin.plan.node.Sort;
 import dev.bobbin.plan.node.Window;
 import dev.bobbin.plan.stage.StageOutput;
 import java.util.Arrays;
@@ -89,7 +90,8 @@ record WindowDistributor(Distributor distributor, StepBuilder step, Window windo
     }
 
     static Estimate estimateOutput(Window window, Estimate input) {
-        return input.withColumnsOf(window);
+        Long limit = window.findRowLimit();
+        return (limit == null ? input : input.limit((double) limit)).withColumnsOf(window);
     }
 
     /** Drops rows whose rank within their task already exceeds the window's limit. */
@@ -99,11 +101,25 @@ record WindowDistributor(Distributor distributor, StepBuilder step, Window windo
                 : rows;
     }
 
+    /** Drops each task's rows beyond the limit of a {@code row_number} without partitions, if they are most of its rows. */
+    private Pipeline keepFirstRows(Pipeline rows) {
+        Long limit = window.findRowLimit();
+        if (limit == null || window.orderKeys().isEmpty()) {
+            return rows;
+        }
+        double keptRowCount = (double) limit * step.getCosts().limits().width();
+        return 2 * keptRowCount < rows.estimate().rowCount()
+                ? rows.withRoot(
+                        new Sort(rows.root(), window.orderKeys(), limit),
+                        rows.estimate().limit(keptRowCount))
+                : rows;
+    }
+
     static boolean hasSmallRankLimit(Window window) {
         return window.rankLimit() != null && window.rankLimit() <= MAX_EARLY_RANK_LIMIT;
     }
 
-    private ExchangeRead addInputStage(Pipeline input) {
+    ExchangeRead addInputStage(Pipeline input) {
         List<Integer> keys = window.partitionKeys();
         if (AggregateWindowRewrite.supports(window)) {
             return keys.isEmpty()
@@ -114,6 +130,6 @@ record WindowDistributor(Distributor distributor, StepBuilder step, Window windo
         if (!RangeWindowDistributor.supports(window) || (hasSmallRankLimit(window) && keys.isEmpty())) {
             return step.addGroupedStage(rows, keys);
         }
-        return keys.isEmpty() ? step.addSampledStage(rows) : step.addSampledHashStage(rows, keys);
+        return keys.isEmpty() ? step.addSampledStage(keepFirstRows(rows)) : step.addSampledHashStage(rows, keys);
     }
 }
