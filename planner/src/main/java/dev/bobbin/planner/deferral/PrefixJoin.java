@@ -205,7 +205,7 @@ record PrefixJoin(
                 computed = rows.computeColumns(
                         List.of(new Assignment((ColumnReference) value, operand)), _ -> true, allocator);
             }
-            if (!Types.isFloatingPoint(value.type())) {
+            if (!Types.hasNan(value.type())) {
                 return new SortedInput(computed, (ColumnReference) value);
             }
             Assignment number = new Assignment(
