@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.plan.node.BloomFilterWords;
 import dev.bobbin.plan.node.Join;
+import dev.bobbin.plan.node.Limit;
 import dev.bobbin.plan.node.PlanNode;
+import dev.bobbin.plan.node.RuntimeFilter;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
@@ -60,6 +62,31 @@ class SharedMemoryPlanningTest {
                 .filteredOn(profile -> profile.stage().fragment().root() instanceof BloomFilterWords)
                 .hasSize(1);
         assertThat(stages).allMatch(profile -> profile.outputRowCount() < 1_300_000);
+    }
+
+    /** The 125,000 keys take 62 kB at 4 bits each, and 156 kB at 10. */
+    @Test
+    void savedBloomFilterShrinksToItsMemory() {
+        List<StageProfile> stages = executeAndCompare(
+                "SELECT count(*), sum(e.event_id) FROM scan_events e JOIN shipments s ON e.tracking_number = s.tracking_number WHERE s.shipment_id % 8 = 0",
+                "sf1", 150_000);
+
+        assertThat(stages).allMatch(profile -> profile.outputRowCount() < 1_300_000);
+    }
+
+    /** No predicate removes shipments, and a quarter of the events have the ID of one. */
+    @Test
+    void sampleConfirmsAFilterThatOnlyDistinctCountsSuggest() {
+        List<StageProfile> stages = executeAndCompare(
+                "SELECT count(*), max(e.tracking_number), max(s.tracking_number), max(event_time) FROM scan_events e JOIN shipments s ON event_id = shipment_id",
+                "sf1",
+                16 << 20);
+
+        assertThat(stages)
+                .map(profile -> profile.stage().fragment().root())
+                .filteredOn(root -> containsNode(root, RuntimeFilter.class))
+                .map(root -> containsNode(root, Limit.class))
+                .containsExactly(true, false);
     }
 
     private static boolean containsNode(PlanNode root, Class<? extends PlanNode> kind) {

@@ -2,9 +2,7 @@ package dev.bobbin.execution.filter;
 
 import com.google.common.math.IntMath;
 import dev.bobbin.core.type.Type;
-import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
-import dev.bobbin.core.vector.LongVector;
 import dev.bobbin.core.vector.PartitionHasher;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.execution.task.Parallelizer;
@@ -38,18 +36,10 @@ final class BloomFilter implements KeySet {
         }
     }
 
-    /** Combines {@code parts}, which are the output of {@link BloomFilterOperator}s. */
-    BloomFilter(Type type, int wordCount, List<Batch> parts) {
+    BloomFilter(Type type, SavedWords saved) {
         this.type = type;
-        words = new long[wordCount];
-        keyCount = parts.stream().allMatch(part -> part.rowCount() == 0) ? 0 : Long.MAX_VALUE;
-        for (Batch part : parts) {
-            long[] indexes = ((LongVector) part.getColumn(0).flatten()).values();
-            long[] bits = ((LongVector) part.getColumn(1).flatten()).values();
-            for (int row = 0; row < part.rowCount(); row++) {
-                words[(int) indexes[row]] |= bits[row];
-            }
-        }
+        words = saved.getWords();
+        keyCount = saved.isEmpty() ? 0 : Long.MAX_VALUE;
     }
 
     static int getWordIndex(long hash, int wordCount) {

@@ -39,16 +39,20 @@ public final class BloomFilterOperator {
         for (Batch batch = input.next(); batch != null; batch = input.next()) {
             hashes = Buffers.ensureLength(hashes, batch.rowCount());
             hasher.hashColumn(type, batch.getColumn(0), hashes);
-            for (int row = 0; row < batch.rowCount(); row++) {
-                int wordIndex = BloomFilter.getWordIndex(hashes[row], node.wordCount());
-                int pageIndex = wordIndex / PAGE_WORD_COUNT;
-                if (pages[pageIndex] == null) {
-                    pages[pageIndex] = new long[PAGE_WORD_COUNT];
-                }
-                pages[pageIndex][wordIndex % PAGE_WORD_COUNT] |= BloomFilter.getBits(hashes[row]);
-            }
+            addHashes(hashes, batch.rowCount(), node.wordCount(), pages);
         }
         return pages;
+    }
+
+    private static void addHashes(long[] hashes, int count, int wordCount, long[][] pages) {
+        for (int row = 0; row < count; row++) {
+            int wordIndex = BloomFilter.getWordIndex(hashes[row], wordCount);
+            int pageIndex = wordIndex / PAGE_WORD_COUNT;
+            if (pages[pageIndex] == null) {
+                pages[pageIndex] = new long[PAGE_WORD_COUNT];
+            }
+            pages[pageIndex][wordIndex % PAGE_WORD_COUNT] |= BloomFilter.getBits(hashes[row]);
+        }
     }
 
     private static Batch listWords(int pageIndex, long[] page) {

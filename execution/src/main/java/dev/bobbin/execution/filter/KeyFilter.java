@@ -2,7 +2,6 @@ package dev.bobbin.execution.filter;
 
 import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.type.Type;
-import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.LongRange;
 import dev.bobbin.core.vector.LongVector;
@@ -56,9 +55,8 @@ public final class KeyFilter {
                         Math.min(1, (double) keys.getKeyCount() / range.getValueCount()));
     }
 
-    /** {@code parts} hold the words of a saved Bloom filter. */
-    public static KeyFilter ofWords(Type type, int wordCount, List<Batch> parts) {
-        KeySet keys = new BloomFilter(type, wordCount, parts);
+    public static KeyFilter ofWords(Type type, SavedWords words) {
+        KeySet keys = new BloomFilter(type, words);
         return new KeyFilter(keys, null, keys.getKeyCount() == 0, 1);
     }
 

@@ -2,6 +2,7 @@ package dev.bobbin.execution.shared;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.thread.ThreadControl;
@@ -9,6 +10,7 @@ import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.execution.filter.KeyFilter;
+import dev.bobbin.execution.filter.SavedWords;
 import dev.bobbin.execution.hash.RowStore;
 import dev.bobbin.execution.join.BuildSide;
 import dev.bobbin.execution.join.JoinTable;
@@ -27,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One shared input and what tasks derive from it. Each method computes, or helps to compute, what is missing. */
 public final class SharedRows {
@@ -38,6 +41,9 @@ public final class SharedRows {
     private final List<Type> types;
     private final boolean needsRows;
     private final List<RuntimeFilter> filterNodes;
+    /** Null unless the input is a saved Bloom filter, whose pieces then keep no rows. */
+    private final @Nullable Supplier<SavedWords> savedWords;
+
     private final PieceScheduler<Batch> pieces;
     /** The most that any run of each piece has read, so that a duplicate run is not accounted twice. */
     private final AtomicLongArray pieceSizes;
@@ -53,6 +59,13 @@ public final class SharedRows {
         types = input.plan().getOutputTypes();
         needsRows = usage.needsRows(input.id());
         filterNodes = usage.getFilters(input.id());
+        int wordCount = filterNodes.isEmpty() ? 0 : filterNodes.getFirst().bloomWordCount();
+        savedWords = wordCount == 0
+                ? null
+                : Suppliers.memoize(() -> {
+                    checkSize((long) Long.BYTES * wordCount);
+                    return new SavedWords(wordCount);
+                });
         pieces = new PieceScheduler<>(input.pieces().size());
         pieceSizes = new AtomicLongArray(input.pieces().size());
     }
@@ -118,6 +131,10 @@ public final class SharedRows {
     private Batch readPiece(int pieceIndex, TaskContext task, Runnable yieldHook) {
         RowStore rows = new RowStore(types);
         owner.readPiece(input, pieceIndex, task, yieldHook, batch -> {
+            if (savedWords != null) {
+                savedWords.get().add(batch);
+                return;
+            }
             long sizeBytes = callWithSizeLimit(() -> {
                 rows.append(batch);
                 return rows.getLogicalSizeBytes();
@@ -153,7 +170,9 @@ public final class SharedRows {
 
     private KeyFilter createFilter(RuntimeFilter node, List<Batch> parts, Parallelizer parallelizer) {
         if (node.bloomWordCount() > 0) {
-            return KeyFilter.ofWords(node.getOutputTypes().get(node.column()), node.bloomWordCount(), parts);
+            return KeyFilter.ofWords(
+                    node.getOutputTypes().get(node.column()),
+                    requireNonNull(savedWords).get());
         }
         Type type = types.get(node.sharedColumn());
         List<Vector> keys = getColumnParts(parts, node.sharedColumn());

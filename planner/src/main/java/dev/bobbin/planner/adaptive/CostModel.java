@@ -32,6 +32,15 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
     /** About 7% of the other keys pass. */
     private static final double MIN_BLOOM_BITS_PER_KEY = 6;
 
+    /** Replaces {@link #MIN_BLOOM_BITS_PER_KEY} for a filter that would not fit otherwise. About 17% of the other keys pass. */
+    private static final double MIN_FITTED_BLOOM_BITS_PER_KEY = 4;
+
+    /** The part of the planned shared memory that one saved filter may take. The rest is for broadcast joins. */
+    private static final double SAVED_FILTER_FRACTION = 0.7;
+
+    /** Hashing a key and loading its word, which misses the cache. */
+    private static final double FILTER_TEST_COST = 2;
+
     /** Each bit a key lowers the natural logarithm of the false positive rate by this. */
     private static final double FALSE_POSITIVE_DECAY = 0.4;
 
@@ -94,7 +103,7 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
     /** The fraction of the shared memory that a plan may fill. The rest allows for estimation errors. */
     private static final double PLANNED_SHARED_FRACTION = 0.7;
 
-    /** The part of the shared memory for one runtime filter, or for one input whose size is only estimated. */
+    /** The part of the shared memory for the keys of one runtime filter, or for one input whose size is only estimated. */
     private static final double SMALL_SHARED_FRACTION = 0.25;
 
     /** The factor by which sizes are taken to exceed their estimates after a shared input has overflowed. */
@@ -174,7 +183,11 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
     }
 
     boolean fitsSharedMemory(double sizeBytes) {
-        return sizeBytes <= Math.min(getSharedMemoryBytes() * PLANNED_SHARED_FRACTION, MAX_SHARED_BYTES);
+        return sizeBytes <= getPlannedSharedBytes();
+    }
+
+    private double getPlannedSharedBytes() {
+        return Math.min(getSharedMemoryBytes() * PLANNED_SHARED_FRACTION, MAX_SHARED_BYTES);
     }
 
     /** Returns whether a hash table on every worker costs less than an exchange of {@code probe} and its stage boundary. */
@@ -210,7 +223,24 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
         double unmatchedCost = DROPPED_FRACTION * Costs.getExchangeCost(scan.getSize());
         double bitsPerKey = Math.log(FALSE_POSITIVE_DECAY * unmatchedCost / costPerBit) / FALSE_POSITIVE_DECAY;
         return estimateBloomFilterWords(
-                keyCount, Math.clamp(bitsPerKey, MIN_BLOOM_BITS_PER_KEY, MAX_BLOOM_BITS_PER_KEY));
+                keyCount, Math.min(Math.max(bitsPerKey, MIN_BLOOM_BITS_PER_KEY), getMaxBloomBitsPerKey(keyCount)));
+    }
+
+    private double getMaxBloomBitsPerKey(double keyCount) {
+        return Math.min(
+                MAX_BLOOM_BITS_PER_KEY,
+                SAVED_FILTER_FRACTION * getPlannedSharedBytes() * Byte.SIZE / Math.max(1, keyCount));
+    }
+
+    /** Returns whether {@code filter} fits beside the shared inputs of {@code scan}, and costs less than an exchange of its {@code droppedFraction}. */
+    boolean shouldLoadFilter(RemainingPlan.SavedFilter filter, double droppedFraction, Estimate scan) {
+        Costs.Size words = Estimate.ofRows(filter.wordCount(), RowSize.of(BloomFilterWords.OUTPUT_TYPES))
+                .getSize();
+        return fitsSharedMemory(scan.sharedBytes() + filter.getSizeBytes())
+                && getClusterCosts().getFilterLoadCost(words) + FILTER_TEST_COST * scan.maxRowCount()
+                        < droppedFraction
+                                * Costs.getExchangeCost(
+                                        scan.withRowCount(scan.maxRowCount()).getSize());
     }
 
     private static Estimate estimateBloomFilterWords(double keyCount, double bitsPerKey) {
@@ -225,10 +255,13 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
     }
 
     private double getSavedFilterCost(Costs.Size keys) {
-        Costs.Size words = estimateBloomFilterWords(keys.rowCount(), MAX_BLOOM_BITS_PER_KEY)
-                .getSize();
-        return isSmallSharedInput(words.getSizeBytes())
-                ? getClusterCosts().getSavedFilterCost(keys, words)
+        double bitsPerKey = getMaxBloomBitsPerKey(keys.rowCount());
+        return bitsPerKey >= MIN_FITTED_BLOOM_BITS_PER_KEY
+                ? getClusterCosts()
+                        .getSavedFilterCost(
+                                keys,
+                                estimateBloomFilterWords(keys.rowCount(), bitsPerKey)
+                                        .getSize())
                 : Double.POSITIVE_INFINITY;
     }
 
@@ -241,7 +274,14 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
         double costOnEachWorker = isSmallSharedInput(keys.size().getSizeBytes())
                 ? buildCost * limits.workerCount()
                 : Double.POSITIVE_INFINITY;
-        double savedCost = keys.partitioned() ? getSavedFilterCost(keys.size()) : Double.POSITIVE_INFINITY;
+        // A large filter is not built on the evidence of distinct counts alone.
+        boolean canSave = keys.partitioned()
+                && (keys.filtered()
+                        || isSmallSharedInput(
+                                estimateBloomFilterWords(keys.size().rowCount(), MAX_BLOOM_BITS_PER_KEY)
+                                        .getSize()
+                                        .getSizeBytes()));
+        double savedCost = canSave ? getSavedFilterCost(keys.size()) : Double.POSITIVE_INFINITY;
         // A filter also spares the decoding of the rows that the scan's own predicate drops.
         double gain = (keys.filtered() ? DROPPED_FRACTION : UNFILTERED_DROPPED_FRACTION)
                 * Costs.getExchangeCost(scan.withRowCount(scan.maxRowCount()).getSize());

@@ -103,6 +103,9 @@ final class FragmentAssembler {
                 boolean hasAllColumns = filter.bloomWordCount() > 0 || readInFull.get(filter.sharedInputId());
                 int id = addSharedInput(
                         new SharedKey(filter.sharedInputId(), hasAllColumns ? ALL_COLUMNS : filter.sharedColumn()));
+                if (filter.bloomWordCount() > 0) {
+                    estimatedSizesBytes.set(id, (double) Long.BYTES * filter.bloomWordCount());
+                }
                 yield new RuntimeFilter(
                         renumberSharedInputs(filter.input()),
                         filter.column(),

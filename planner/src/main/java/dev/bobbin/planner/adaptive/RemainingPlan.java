@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,5 +64,16 @@ public record RemainingPlan(
     }
 
     /** A stage whose rows are the nonzero words of a Bloom filter. */
-    public record SavedFilter(int stageId, int wordCount) {}
+    public record SavedFilter(int stageId, int wordCount, List<FilterSample> samples) {
+        long getSizeBytes() {
+            return (long) Long.BYTES * wordCount;
+        }
+
+        Stream<Integer> streamStageIds() {
+            return Stream.concat(Stream.of(stageId), samples.stream().map(FilterSample::stageId));
+        }
+    }
+
+    /** A stage with the rows of a {@link FilterSampler} whose {@code column} passes a saved filter. */
+    public record FilterSample(int scanInputId, int column, int stageId) {}
 }

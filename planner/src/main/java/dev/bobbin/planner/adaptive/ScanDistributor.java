@@ -7,12 +7,16 @@ import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
 import dev.bobbin.plan.node.RuntimeFilter;
 import dev.bobbin.plan.node.TableScan;
+import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.planner.adaptive.CostModel.FilterMethod;
 import dev.bobbin.planner.adaptive.PushedFilter.KeyColumn;
+import dev.bobbin.planner.adaptive.RemainingPlan.FilterSample;
 import dev.bobbin.planner.adaptive.RemainingPlan.SavedFilter;
+import dev.bobbin.planner.logical.Columns;
 import java.util.List;
+import java.util.OptionalDouble;
 
 /** Distributes a table scan with the runtime filters that save more than they cost. It waits for those that are not ready. */
 record ScanDistributor(StepBuilder step) {
@@ -45,14 +49,48 @@ record ScanDistributor(StepBuilder step) {
                                 .addSharedBytes(filter.keys().size().rowCount() * CostModel.FILTER_BYTES_PER_KEY));
             } else if (method == FilterMethod.SAVE_BLOOM_FILTER) {
                 SavedFilter saved = getOrAddFilterStage(source.build(), source.column(), rows);
-                if (step.isSaved(saved.stageId())) {
-                    pipeline = applySavedFilter(pipeline, filter.column(), saved, filter.optional(), false);
-                } else {
+                OptionalDouble droppedFraction = step.isSaved(saved.stageId())
+                        ? findDroppedFraction(scan, filter, source, saved)
+                        : OptionalDouble.empty();
+                if (droppedFraction.isEmpty()) {
                     mustWait = true;
+                } else if (step.getCosts()
+                        .shouldLoadFilter(saved, droppedFraction.getAsDouble(), pipeline.estimate())) {
+                    pipeline = applySavedFilter(pipeline, filter.column(), saved, filter.optional(), false);
                 }
             }
         }
         return mustWait ? new Deferred(scan) : pipeline;
+    }
+
+    /**
+     * Returns the part of the rows of {@code scan} that {@code saved} is taken to drop. If only distinct counts suggest that it
+     * drops any, a stage tests a sample first, and the result is empty until that is saved.
+     */
+    private OptionalDouble findDroppedFraction(
+            TableScan scan, PushedFilter filter, KeyColumn source, SavedFilter saved) {
+        if (filter.keys().filtered() || step.isFiltered(scan)) {
+            return OptionalDouble.of(1);
+        }
+        FilterSampler sampler = new FilterSampler(step, scan);
+        for (FilterSample sample : saved.samples()) {
+            if (sample.scanInputId() == scan.inputId() && sample.column() == filter.column()) {
+                return step.isSaved(sample.stageId())
+                        ? OptionalDouble.of(sampler.getDroppedFraction(sample.stageId()))
+                        : OptionalDouble.empty();
+            }
+        }
+        int stageId = step.addGatheredStage(
+                        applySavedFilter(sampler.readColumn(filter.column()), 0, saved, false, false))
+                .stageId();
+        step.setSavedFilter(
+                ((ExchangeRead) source.build().root()).stageId(),
+                new SavedFilter(
+                        saved.stageId(),
+                        saved.wordCount(),
+                        Columns.concat(
+                                saved.samples(), List.of(new FilterSample(scan.inputId(), filter.column(), stageId)))));
+        return OptionalDouble.empty();
     }
 
     private RuntimeFilter createFilter(PlanNode input, PushedFilter filter, KeyColumn source) {
@@ -88,7 +126,7 @@ record ScanDistributor(StepBuilder step) {
                                 words.withWork(build.estimate().work() * CostModel.FILTER_WORK_PER_KEY)),
                         new StageOutput.Single())
                 .stageId();
-        SavedFilter saved = new SavedFilter(filterStageId, root.wordCount());
+        SavedFilter saved = new SavedFilter(filterStageId, root.wordCount(), List.of());
         step.setSavedFilter(keyStageId, saved);
         return saved;
     }
@@ -97,14 +135,17 @@ record ScanDistributor(StepBuilder step) {
         return applySavedFilter(
                 input,
                 test.column(),
-                new SavedFilter(test.words().stageId(), test.wordCount()),
+                new SavedFilter(test.words().stageId(), test.wordCount(), List.of()),
                 false,
                 test.inverted());
     }
 
     private Pipeline applySavedFilter(
             Pipeline input, int column, SavedFilter saved, boolean optional, boolean inverted) {
-        Estimate words = Estimate.ofRows(saved.wordCount(), RowSize.of(BloomFilterWords.OUTPUT_TYPES));
+        // All words cost the same, so one piece for each thread suffices, and further ones would only add requests.
+        PlanningLimits limits = step.getCosts().limits();
+        Estimate words = Estimate.ofRows(saved.wordCount(), RowSize.of(BloomFilterWords.OUTPUT_TYPES))
+                .withWork(Math.min(saved.wordCount(), CostModel.MIN_TASK_WORK * limits.width() / limits.workerCount()));
         int inputId = step.allocateInputId();
         int sharedInputId = step.share(new Pipeline(
                 new ExchangeRead(inputId, saved.stageId(), BloomFilterWords.OUTPUT_TYPES, List.of(0, 1)),
@@ -121,6 +162,7 @@ record ScanDistributor(StepBuilder step) {
                         optional,
                         saved.wordCount(),
                         inverted),
-                (inverted ? input.estimate() : input.estimate().filter(1)).addSharedBytes(words.getTableSizeBytes()));
+                (inverted ? input.estimate() : input.estimate().filter(1))
+                        .addSharedBytes((double) saved.getSizeBytes()));
     }
 }

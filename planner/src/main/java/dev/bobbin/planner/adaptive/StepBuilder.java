@@ -359,7 +359,7 @@ final class StepBuilder {
                         .flatMap(stageId -> Stream.concat(
                                 Stream.of(stageId),
                                 Stream.ofNullable(getSummary(stageId).savedFilter())
-                                        .map(RemainingPlan.SavedFilter::stageId)))
+                                        .flatMap(RemainingPlan.SavedFilter::streamStageIds)))
                         .distinct()
                         .sorted()
                         .toList());
