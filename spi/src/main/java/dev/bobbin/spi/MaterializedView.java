@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param failsWhenStale whether a read fails, instead of running {@code sql}, if the rows are not used
  * @param refresh null unless the table has the rows of a refresh
  * @param outerNames see {@link View}
+ * @param checkpoint that of {@code refresh}; null if the next one must recompute all rows
  */
 public record MaterializedView(
         String sql,
@@ -22,7 +23,8 @@ public record MaterializedView(
         @Nullable Long gracePeriodMillis,
         boolean failsWhenStale,
         @Nullable Refresh refresh,
-        @Nullable List<String> outerNames) {
+        @Nullable List<String> outerNames,
+        @Nullable Checkpoint checkpoint) {
     /** One version of a materialized view, with the definition and the rows of its table. */
     public record Stored(MaterializedView view, TableDefinition definition, Table table) {
         public View toView() {
@@ -58,6 +60,14 @@ public record MaterializedView(
         public static final int ANALYSIS_VERSION = 1;
     }
 
+    /**
+     * What the next refresh needs in order to keep some of the rows.
+     *
+     * @param digest of all that the rows and their files depend on, apart from the rows of the tables in {@code tables}
+     * @param tables the {@linkplain Table#findCheckpoint checkpoint} of each source that has one, in the order of the sources
+     */
+    public record Checkpoint(String digest, List<String> tables) {}
+
     public enum SourceKind {
         TABLE,
         VIEW,
@@ -88,7 +98,11 @@ public record MaterializedView(
     }
 
     public MaterializedView withRefresh(@Nullable Refresh newRefresh) {
+        return withRefresh(newRefresh, null);
+    }
+
+    public MaterializedView withRefresh(@Nullable Refresh newRefresh, @Nullable Checkpoint newCheckpoint) {
         return new MaterializedView(
-                sql, catalog, schema, owner, gracePeriodMillis, failsWhenStale, newRefresh, outerNames);
+                sql, catalog, schema, owner, gracePeriodMillis, failsWhenStale, newRefresh, outerNames, newCheckpoint);
     }
 }

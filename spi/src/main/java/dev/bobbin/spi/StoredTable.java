@@ -81,6 +81,21 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
     }
 
     @Override
+    public Optional<String> findCheckpoint() {
+        return contents.findCheckpoint();
+    }
+
+    @Override
+    public Optional<TableChanges> findChanges(String checkpoint) {
+        return contents.findChanges(this, checkpoint);
+    }
+
+    @Override
+    public List<Expression> listPartitionKeys() {
+        return contents.listPartitionKeys();
+    }
+
+    @Override
     public List<String> listBranches() {
         return contents.listBranches();
     }

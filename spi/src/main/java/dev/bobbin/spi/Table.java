@@ -69,6 +69,11 @@ public interface Table extends TableDescription {
         return Optional.empty();
     }
 
+    /** Returns the changes since the version that had {@code checkpoint}, or empty if they are no longer known. See {@link #findCheckpoint}. */
+    default Optional<TableChanges> findChanges(String checkpoint) {
+        return Optional.empty();
+    }
+
     /** Applies those conjuncts that the connector evaluates exactly as the engine does, and without an error. */
     default Optional<FilterResult<Table>> applyFilter(Pushdown.Selection filter) {
         return Optional.empty();

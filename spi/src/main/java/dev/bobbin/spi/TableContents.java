@@ -25,6 +25,11 @@ public interface TableContents extends TableDescription {
         return false;
     }
 
+    /** See {@link Table#findChanges}. {@code table} has these contents. */
+    default Optional<TableChanges> findChanges(StoredTable table, String checkpoint) {
+        return Optional.empty();
+    }
+
     /** See {@link Table#verifyOrders}. */
     default TableContents verifyOrders(Set<ColumnPart> parts) {
         return this;

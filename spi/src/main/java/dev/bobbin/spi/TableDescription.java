@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchBuilder;
+import dev.bobbin.plan.expression.Expression;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +51,16 @@ public interface TableDescription {
     /** Returns the name under which the table was created, if its storage shows that. It differs from the present one after a rename. */
     default Optional<OriginalName> findOriginalName() {
         return Optional.empty();
+    }
+
+    /** Returns a text that identifies the rows and columns of this version, if a later one can tell its {@linkplain Table#findChanges changes}. */
+    default Optional<String> findCheckpoint() {
+        return Optional.empty();
+    }
+
+    /** Returns expressions over the columns, each of which has one value in every file that is written now. */
+    default List<Expression> listPartitionKeys() {
+        return List.of();
     }
 
     default List<String> listBranches() {

@@ -17,6 +17,7 @@ import dev.bobbin.spi.MaterializedView.Source;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.RefreshScope;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.WritableCatalog;
 import dev.bobbin.spi.write.WritePlan;
@@ -535,7 +536,14 @@ class MaterializedViewTest {
         MaterializedView view = stored.view()
                 .withRefresh(new MaterializedView.Refresh(epochMillis, true, sources, null, null, null, null, null));
         WritePlan write = catalog.beginMaterializeView(
-                "0".repeat(32), "open", "mv", stored.definition(), view, SaveMode.REPLACE, stored.table());
+                "0".repeat(32),
+                "open",
+                "mv",
+                stored.definition(),
+                view,
+                SaveMode.REPLACE,
+                stored.table(),
+                RefreshScope.ALL_ROWS);
         assertThat(catalog.commit(write.handle(), List.of(), () -> {})).isInstanceOf(CommitResult.Committed.class);
     }
 

@@ -136,8 +136,7 @@ public final class Reproducibility {
      * A result without exact equality may be rounded differently, or be another one of several equal values, as may the
      * argument that DISTINCT keeps. The estimate of a sketch depends on how its states were merged.
      */
-    private static boolean isReproducibleCall(
-            String name, Type resultType, boolean distinct, List<Type> argumentTypes) {
+    public static boolean isReproducibleCall(String name, Type resultType, boolean distinct, List<Type> argumentTypes) {
         return FunctionRegistry.hasProperty(name, FunctionProperty.IGNORES_ORDER)
                 && !name.equals(AggregateNames.APPROX_DISTINCT)
                 && ExpressionProperties.hasExactEquality(resultType)
@@ -145,7 +144,7 @@ public final class Reproducibility {
     }
 
     /** A bound in ROWS depends on the order of peers. The ranking functions have no frame. */
-    private static boolean hasReproducibleFrame(String name, WindowFrame frame) {
+    public static boolean hasReproducibleFrame(String name, WindowFrame frame) {
         return frame.unit() != WindowFrame.Unit.ROWS
                 || (frame.hasUnboundedStart() && frame.hasUnboundedEnd())
                 || FunctionRegistry.getKind(name).orElseThrow() == FunctionKind.WINDOW;

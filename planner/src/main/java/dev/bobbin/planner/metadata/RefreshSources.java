@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.ConnectorProperties;
@@ -17,6 +18,7 @@ import dev.bobbin.spi.MaterializedView;
 import dev.bobbin.spi.MaterializedView.Source;
 import dev.bobbin.spi.MaterializedView.SourceKind;
 import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.View;
 import io.trino.sql.tree.AtLocal;
 import io.trino.sql.tree.CurrentCatalog;
@@ -25,14 +27,18 @@ import io.trino.sql.tree.CurrentSchema;
 import io.trino.sql.tree.CurrentTime;
 import io.trino.sql.tree.CurrentTimestamp;
 import io.trino.sql.tree.CurrentUser;
+import io.trino.sql.tree.DereferenceExpression;
 import io.trino.sql.tree.FunctionCall;
+import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.LocalTime;
 import io.trino.sql.tree.LocalTimestamp;
 import io.trino.sql.tree.Node;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -45,6 +51,10 @@ public final class RefreshSources {
     private static final Set<String> CONTEXT_FUNCTIONS = Set.of("now", "current_date", "current_timezone", "version");
 
     private final Set<Source> sources = new LinkedHashSet<>();
+    /** The sources whose changes a later refresh can find. */
+    private final Map<Source, Table> checkpointedTables = new LinkedHashMap<>();
+
+    private boolean usesHiddenColumn;
     private boolean isRepeatable = true;
     private boolean usesTimeZone;
     private boolean usesLocale;
@@ -59,7 +69,10 @@ public final class RefreshSources {
         }
         boolean isTracked = isCurrentVersion && table.isSnapshot();
         isRepeatable &= isTracked;
-        addSource(metadata, SourceKind.TABLE, name, isTracked ? computeVersion(table) : null, table);
+        Source source = addSource(metadata, SourceKind.TABLE, name, isTracked ? computeVersion(table) : null, table);
+        if (isTracked && table.findCheckpoint().isPresent()) {
+            checkpointedTables.put(source, table);
+        }
     }
 
     public void addView(Metadata metadata, TableName name, View view) {
@@ -110,6 +123,11 @@ public final class RefreshSources {
                 || function.equals("current_groups")) {
             throw createUserError(node.toString());
         }
+        Node name = node instanceof DereferenceExpression dereference
+                ? dereference.getField().orElse(null)
+                : node;
+        usesHiddenColumn |=
+                name instanceof Identifier identifier && identifier.getValue().startsWith("$");
         usesTimeZone |= node instanceof AtLocal;
         if (node instanceof CurrentDate
                 || node instanceof CurrentTime
@@ -141,6 +159,37 @@ public final class RefreshSources {
                 listCatalogProperties(session, sources),
                 usesFunctionPath ? metadata.getFunctions().listPathSchemas() : null,
                 MaterializedView.Refresh.ANALYSIS_VERSION);
+    }
+
+    /** Returns the tables of {@link #toCheckpoint}, in its order. */
+    public List<Table> listCheckpointedTables() {
+        return List.copyOf(checkpointedTables.values());
+    }
+
+    /** Returns whether the rows may depend on the files of a table, which a compaction changes. */
+    public boolean usesHiddenColumn() {
+        return usesHiddenColumn;
+    }
+
+    /** @param refresh the result of {@link #toRefresh} */
+    public MaterializedView.Checkpoint toCheckpoint(MaterializedView.Refresh refresh, TableDefinition definition) {
+        return new MaterializedView.Checkpoint(
+                computeDigest(Arrays.asList(
+                        Lists.transform(
+                                refresh.sources(),
+                                source -> checkpointedTables.containsKey(source) ? source.withoutVersion() : source),
+                        refresh.timeZone(),
+                        refresh.locale(),
+                        refresh.catalogProperties(),
+                        refresh.functionPath(),
+                        refresh.analysisVersion(),
+                        Lists.transform(
+                                definition.columns(),
+                                column -> column.name() + " " + TypeNames.getQuotedName(column.type())),
+                        definition.properties())),
+                checkpointedTables.values().stream()
+                        .map(table -> table.findCheckpoint().orElseThrow())
+                        .toList());
     }
 
     /** Returns the properties of {@code session} that can change the rows of {@code sources}. */
@@ -175,12 +224,13 @@ public final class RefreshSources {
         return new TableName(source.catalog(), source.schema(), source.name());
     }
 
-    private void addSource(
+    @CanIgnoreReturnValue
+    private Source addSource(
             Metadata metadata, SourceKind kind, TableName name, @Nullable String version, @Nullable Table table) {
         String identity = kind == SourceKind.FUNCTION
                 ? null
                 : metadata.getMaterializedViews().findIdentity(name).orElse(null);
-        sources.add(new Source(
+        Source source = new Source(
                 kind,
                 name.catalog(),
                 name.schema(),
@@ -188,7 +238,9 @@ public final class RefreshSources {
                 metadata.getGrantorName(),
                 version,
                 identity,
-                table == null ? null : metadata.getOrigin(name, table)));
+                table == null ? null : metadata.getOrigin(name, table));
+        sources.add(source);
+        return source;
     }
 
     private static String computeVersion(Table table) {

@@ -4,6 +4,7 @@ import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
 
 import dev.bobbin.core.error.ErrorCode;
+import dev.bobbin.core.error.Redaction;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.SimpleType;
@@ -19,10 +20,12 @@ import dev.bobbin.planner.analyzer.scope.Field;
 import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.metadata.RefreshSources;
 import dev.bobbin.planner.metadata.RelationKind;
+import dev.bobbin.planner.refresh.RefreshPlan;
 import dev.bobbin.planner.statement.ChangeTargets.Target;
 import dev.bobbin.spi.MaterializedView;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.write.RefreshScope;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.WritePlan;
 import io.trino.sql.tree.CreateMaterializedView;
@@ -73,7 +76,8 @@ final class MaterializedViewStatements {
                 gracePeriodMillis,
                 node.getWhenStaleBehavior().equals(Optional.of(CreateMaterializedView.WhenStaleBehavior.FAIL)),
                 null,
-                analyzed.outerNames());
+                analyzed.outerNames(),
+                null);
         QueryStatements.checkCopy(query.node(), context);
         TableDefinition definition = new TableDefinition(
                 TableDefinition.ofColumns(NewColumns.nameColumns(query, Optional.empty(), node))
@@ -85,7 +89,14 @@ final class MaterializedViewStatements {
                 CREATE,
                 key -> target.catalog()
                         .beginMaterializeView(
-                                key, target.getSchema(), target.getTable(), definition, view, mode, replaced)
+                                key,
+                                target.getSchema(),
+                                target.getTable(),
+                                definition,
+                                view,
+                                mode,
+                                replaced,
+                                RefreshScope.ALL_ROWS)
                         .handle());
     }
 
@@ -94,8 +105,9 @@ final class MaterializedViewStatements {
         Target target = targets.resolveRelation(node.getName());
         MaterializedView.Stored stored = getView(target, targets);
         RefreshSources sources = context.collectSources();
-        AnalyzedNode rows = MaterializedViewAnalyzer.expandQuery(target.name(), stored, node, context);
-        MaterializedView.Refresh refresh = MaterializedViewAnalyzer.describeRefresh(rows, sources, context);
+        AnalyzedNode query = MaterializedViewAnalyzer.expandInOwnZones(target.name(), stored, node, context);
+        AnalyzedNode allRows = MaterializedViewAnalyzer.convertToUtc(query, context);
+        MaterializedView.Refresh refresh = MaterializedViewAnalyzer.describeRefresh(allRows, sources, context);
         if (!context.getResolver().metadata().getMaterializedViews().canReadRows(refresh)) {
             throw createError(
                     StandardErrorCode.PERMISSION_DENIED,
@@ -103,16 +115,26 @@ final class MaterializedViewStatements {
                     "Access Denied: a refresh of '%s' needs all rows and columns of the tables that it reads",
                     target.name());
         }
-        QueryStatements.checkCopy(rows, context);
+        QueryStatements.checkCopy(allRows, context);
+        MaterializedView.Checkpoint checkpoint =
+                refresh.isRepeatable() ? sources.toCheckpoint(refresh, stored.definition()) : null;
+        boolean readsHiddenRows = context.getPrivilegedReadCount() > 0;
+        RefreshPlan plan = Redaction.callRedacting(
+                readsHiddenRows, () -> RefreshPlan.choose(stored, query, sources, checkpoint, context));
+        if (!readsHiddenRows) {
+            context.addPlanNote(plan.description());
+        }
+        AnalyzedNode rows = MaterializedViewAnalyzer.convertToUtc(plan.rows(), context);
         WritePlan write = targets.begin(key -> target.catalog()
                 .beginMaterializeView(
                         key,
                         target.getSchema(),
                         target.getTable(),
                         stored.definition(),
-                        stored.view().withRefresh(refresh),
+                        stored.view().withRefresh(refresh, checkpoint),
                         SaveMode.REPLACE,
-                        stored.table()));
+                        stored.table(),
+                        plan.scope()));
         return WritePlanner.of(write, REFRESH, true, context)
                 .planCopy(new Relation(
                         rows,

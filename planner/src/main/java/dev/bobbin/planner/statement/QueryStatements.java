@@ -145,7 +145,10 @@ final class QueryStatements {
                         ? PlanPrinter.print(query.plan().root())
                         : describeTables(context);
             case PlannedStatement.Write write ->
-                describeCommit(write.change()) + "\n"
+                describeCommit(write.change())
+                        + context.listPlanNotes().stream()
+                                .map(note -> " (" + note + ")")
+                                .collect(Collectors.joining()) + "\n"
                         + describePlan(write.files(), context).indent(2).stripTrailing();
             case PlannedStatement.Change(PlannedChange change) -> describeCommit(change);
             case PlannedStatement.NoChange none -> none.updateType() + " with nothing to change";

@@ -111,6 +111,7 @@ public interface WritableCatalog extends Catalog {
      * Creates, replaces or refreshes a materialized view. Its definition and its rows change together.
      *
      * @param replaced the table of the existing view, for {@link SaveMode#REPLACE}. A concurrent refresh or replacement is a conflict.
+     * @param scope the rows of {@code replaced} that a refresh removes
      */
     default WritePlan beginMaterializeView(
             String key,
@@ -119,7 +120,8 @@ public interface WritableCatalog extends Catalog {
             TableDefinition definition,
             MaterializedView view,
             SaveMode mode,
-            @Nullable Table replaced) {
+            @Nullable Table replaced,
+            RefreshScope scope) {
         throw createUnsupportedError("materialized views");
     }
 

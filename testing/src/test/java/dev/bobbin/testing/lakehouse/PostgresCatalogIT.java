@@ -26,6 +26,7 @@ import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.split.SplitListing;
 import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.RefreshScope;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.WritableCatalog;
 import dev.bobbin.spi.write.WritePlan;
@@ -466,7 +467,14 @@ class PostgresCatalogIT {
                 .withRefresh(new MaterializedView.Refresh(
                         0, false, stored.view().refresh().sources(), null, null, Map.of(), null, null));
         WritePlan write = lake.beginMaterializeView(
-                "0".repeat(32), "s", "mv", stored.definition(), view, SaveMode.REPLACE, stored.table());
+                "0".repeat(32),
+                "s",
+                "mv",
+                stored.definition(),
+                view,
+                SaveMode.REPLACE,
+                stored.table(),
+                RefreshScope.ALL_ROWS);
         assertThat(lake.commit(write.handle(), List.of(), () -> {})).isInstanceOf(CommitResult.Committed.class);
     }
 

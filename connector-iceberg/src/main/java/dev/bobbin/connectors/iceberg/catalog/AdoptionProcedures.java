@@ -40,6 +40,7 @@ import dev.bobbin.spi.io.PlanningSlot;
 import dev.bobbin.spi.registry.CatalogConfig;
 import dev.bobbin.spi.write.Procedure;
 import dev.bobbin.spi.write.ProcedureCall;
+import dev.bobbin.spi.write.RefreshScope;
 import dev.bobbin.spi.write.SaveMode;
 import java.util.List;
 import java.util.Locale;
@@ -162,7 +163,8 @@ record AdoptionProcedures(WritableIcebergCatalog catalog, GarbageRecorder garbag
                                 location,
                                 ownsLocation,
                                 null,
-                                validateFiles(source, empty)))
+                                validateFiles(source, empty),
+                                RefreshScope.ALL_ROWS))
                 .handle();
     }
 

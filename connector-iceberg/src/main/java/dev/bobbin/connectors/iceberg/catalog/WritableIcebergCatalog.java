@@ -84,6 +84,7 @@ import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.Compaction;
 import dev.bobbin.spi.write.GarbageCollector;
 import dev.bobbin.spi.write.Procedure;
+import dev.bobbin.spi.write.RefreshScope;
 import dev.bobbin.spi.write.RowChange;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.TableAlteration;
@@ -187,8 +188,18 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
             TableDefinition definition,
             SaveMode mode,
             Collection<Table> sources) {
-        QualifiedName name = new QualifiedName(schema, table);
-        CatalogChecks.checkNameLength(table);
+        return beginCreateTable(
+                key, new QualifiedName(schema, table), definition, mode, sources, RefreshScope.ALL_ROWS);
+    }
+
+    private WritePlan beginCreateTable(
+            String key,
+            QualifiedName name,
+            TableDefinition definition,
+            SaveMode mode,
+            Collection<Table> sources,
+            RefreshScope scope) {
+        CatalogChecks.checkNameLength(name.name());
         TableMetadata existing = findMetadata(name).orElse(null);
         Optional<TableMetadata> source = existing == null
                 ? Optional.empty()
@@ -212,7 +223,8 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
                         location,
                         ownsLocation,
                         source.map(TableMetadata::currentSchemaId).orElse(null),
-                        List.of()));
+                        List.of(),
+                        scope));
     }
 
     String chooseLocation(
@@ -474,14 +486,15 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
             TableDefinition definition,
             MaterializedView view,
             SaveMode mode,
-            @Nullable Table replaced) {
+            @Nullable Table replaced,
+            RefreshScope scope) {
         WritePlan plan = beginCreateTable(
                 key,
-                schema,
-                name,
+                new QualifiedName(schema, name),
                 MaterializedViewProperty.addToDefinition(definition, key, view),
                 mode,
-                replaced == null ? List.of() : List.of(replaced));
+                replaced == null ? List.of() : List.of(replaced),
+                scope);
         CreateTable change = (CreateTable) decodePayload(plan.handle()).change();
         if (mode == SaveMode.REPLACE && change.readSchemaId() == null) {
             // The view was dropped since it was read, and another table may have its name.

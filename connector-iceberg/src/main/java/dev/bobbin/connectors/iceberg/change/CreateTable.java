@@ -10,9 +10,11 @@ import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
 import dev.bobbin.connectors.iceberg.writer.FileLayout;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.write.RefreshScope;
 import dev.bobbin.spi.write.SaveMode;
 import java.util.List;
 import java.util.UUID;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownsLocation whether no other table can have files in {@code location}
  * @param readSchemaId the schema of the replaced table if the rows are computed from that table, and otherwise null
  * @param externalFiles the files of an imported table
+ * @param scope the rows that the refresh of a materialized view removes
  */
 public record CreateTable(
         TableIdentity table,
@@ -32,7 +35,8 @@ public record CreateTable(
         String location,
         boolean ownsLocation,
         @Nullable Integer readSchemaId,
-        List<ExternalFile> externalFiles)
+        List<ExternalFile> externalFiles,
+        RefreshScope scope)
         implements FileWrite {
     @Override
     public CommitDecision decideUpdate(CommitAttempt attempt) {
@@ -94,7 +98,16 @@ public record CreateTable(
         if (!table.hasSameRows(base)) {
             throw CatalogChecks.createRowConflictError(table.name());
         }
-        return attempt.appendFiles(
-                table.name(), base, MaterializedViewProperty.prepareRefresh(base, definition), getCompatibleSpec(base));
+        TableMetadata refreshed = MaterializedViewProperty.setProperty(base, definition);
+        return scope.equals(RefreshScope.ALL_ROWS)
+                ? attempt.appendFiles(
+                        table.name(),
+                        base,
+                        TableMetadata.buildFrom(refreshed)
+                                .removeRef(SnapshotRef.MAIN_BRANCH)
+                                .build(),
+                        getCompatibleSpec(base))
+                : new PartialRefresh(table.name(), base, attempt)
+                        .decideUpdate(refreshed, getCompatibleSpec(base), scope);
     }
 }

@@ -6,11 +6,14 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.DistinctCounts;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.RowLineage;
+import dev.bobbin.connectors.iceberg.schema.PartitionFields;
+import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.Type;
@@ -24,11 +27,13 @@ import dev.bobbin.formats.parquet.RowGroupSource;
 import dev.bobbin.formats.parquet.type.ValueConverter;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.Pushdown;
+import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.spi.ColumnBounds;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.FilterResult;
 import dev.bobbin.spi.HiddenColumns;
 import dev.bobbin.spi.StoredTable;
+import dev.bobbin.spi.TableChanges;
 import dev.bobbin.spi.TableContents;
 import dev.bobbin.spi.TableDescription.OriginalName;
 import dev.bobbin.spi.io.PlanningSlot;
@@ -63,6 +68,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression.Operation;
@@ -303,6 +309,69 @@ public final class IcebergSnapshot implements TableContents {
     @Override
     public Optional<String> findIdentity() {
         return Optional.ofNullable(metadata.uuid());
+    }
+
+    @Override
+    public List<Expression> listPartitionKeys() {
+        return PartitionFields.toExpressions(metadata.spec());
+    }
+
+    @Override
+    public Optional<String> findCheckpoint() {
+        Snapshot current = metadata.currentSnapshot();
+        return Optional.of(getCheckpointPrefix() + (current == null ? "" : current.snapshotId()))
+                .filter(_ -> metadata.uuid() != null
+                        && selection == null
+                        && descriptor.equals(SnapshotDescriptor.ofCurrent(metadata)));
+    }
+
+    /** The same files have the same rows as long as this is the same. */
+    private String getCheckpointPrefix() {
+        return Hashing.sha256()
+                        .hashUnencodedChars(metadata.uuid() + descriptor.schemaJson() + descriptor.nameMappingJson())
+                + " ";
+    }
+
+    @Override
+    public Optional<TableChanges> findChanges(StoredTable table, String checkpoint) {
+        String prefix = getCheckpointPrefix();
+        if (!checkpoint.startsWith(prefix)) {
+            return Optional.empty();
+        }
+        Snapshot start = checkpoint.equals(prefix)
+                ? null
+                : metadata.snapshot(Long.parseLong(checkpoint.substring(prefix.length())));
+        if (start == null && !checkpoint.equals(prefix)) {
+            return Optional.empty();
+        }
+        return readManifests(() -> SnapshotDifference.find(metadata, start, reader))
+                .map(difference -> new TableChanges(
+                        difference
+                                .findAddedFiles()
+                                .map(runs -> runs.stream()
+                                        .map(files -> openAddedFiles(table, files))
+                                        .toList())
+                                .orElse(null),
+                        difference.listChangedPartitions()));
+    }
+
+    private dev.bobbin.spi.Table openAddedFiles(StoredTable table, SnapshotDifference.AddedFiles files) {
+        TableHandle handle = table.handle();
+        return new StoredTable(
+                new TableHandle(
+                        handle.catalog(), handle.schema(), handle.table(), RecordCodec.encode(files.snapshot())),
+                new IcebergSnapshot(
+                        name,
+                        metadata,
+                        files.snapshot(),
+                        reader,
+                        storage,
+                        footers,
+                        calls,
+                        files.locations()::contains,
+                        reader.createScanner(files.snapshot()),
+                        files.manifests()),
+                table.session());
     }
 
     @Override

@@ -18,6 +18,7 @@ import dev.bobbin.spi.ReadLatency;
 import dev.bobbin.spi.io.ParallelLoader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -36,9 +38,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
@@ -327,6 +331,30 @@ public final class ManifestScanner {
                         descriptor.reusedNames().staleFieldIds().stream())
                 .map(ManifestScanner::getFieldName)
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the data and delete manifests that {@code other} lacks. */
+    List<ManifestFile> listManifestsAbsentFrom(ManifestScanner other) {
+        Set<ManifestFile> shared = other.snapshot == null ? Set.of() : Set.copyOf(other.snapshot.allManifests(files));
+        return snapshot == null
+                ? List.of()
+                : snapshot.allManifests(files).stream()
+                        .filter(manifest -> !shared.contains(manifest))
+                        .toList();
+    }
+
+    /** Converts each live file of {@code manifest}, given its partition spec. */
+    <T> List<T> readManifest(ManifestFile manifest, BiFunction<ContentFile<?>, PartitionSpec, T> converter) {
+        PartitionSpec spec = requireNonNull(specsById.get().get(manifest.partitionSpecId()));
+        try (ManifestReader<? extends ContentFile<?>> reader = manifest.content() == ManifestContent.DATA
+                ? ManifestFiles.read(manifest, files, specsById.get())
+                : ManifestFiles.readDeleteManifest(manifest, files, specsById.get())) {
+            List<T> converted = new ArrayList<>();
+            reader.forEach(file -> converted.add(converter.apply(file, spec)));
+            return converted;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Passes every delete file to {@code consumer}, also those that apply to no data file any more. */

@@ -13,7 +13,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.TypeUtil;
 import tools.jackson.core.JacksonException;
@@ -43,10 +42,9 @@ public final class MaterializedViewProperty {
         return json != null && parseContent(json.toString()).view().refresh() != null;
     }
 
-    /** Returns {@code table} without rows, and with this property from {@code definition}. */
-    public static TableMetadata prepareRefresh(TableMetadata table, TableDefinition definition) {
+    /** Returns {@code table} with this property from {@code definition}. */
+    public static TableMetadata setProperty(TableMetadata table, TableDefinition definition) {
         return TableMetadata.buildFrom(table)
-                .removeRef(SnapshotRef.MAIN_BRANCH)
                 .setProperties(Map.of(
                         NAME, requireNonNull(definition.properties().get(NAME)).toString()))
                 .build();

@@ -111,7 +111,7 @@ public final class PartitionFields {
                 .toList();
     }
 
-    private static Expression toExpression(Schema schema, PartitionField field) {
+    public static Expression toExpression(Schema schema, PartitionField field) {
         if (field.transform().isVoid()) {
             return new Expression.Literal(SimpleType.INTEGER, Value.NULL);
         }

@@ -37,6 +37,7 @@ class MaterializedViewPropertyTest {
                     null,
                     null,
                     null),
+            null,
             null);
 
     @Test

@@ -30,9 +30,15 @@ public final class MaterializedViewAnalyzer {
     /** Returns the present result of the view's query, in the types of the stored rows, and like them in UTC. */
     public static AnalyzedNode expandQuery(
             TableName name, MaterializedView.Stored stored, Node node, AnalysisContext context) {
+        return convertToUtc(expandInOwnZones(name, stored, node, context), context);
+    }
+
+    /** Like {@link #expandQuery}, but before {@link #convertToUtc}. */
+    public static AnalyzedNode expandInOwnZones(
+            TableName name, MaterializedView.Stored stored, Node node, AnalysisContext context) {
         View view = stored.toView();
         AnalyzedNode rows = ViewAnalyzer.expandView(name, view, node, context);
-        AnalyzedNode converted = PlanBuilder.project(
+        return PlanBuilder.project(
                 rows,
                 Streams.zip(
                                 rows.outputs().stream(),
@@ -44,10 +50,11 @@ public final class MaterializedViewAnalyzer {
                                                 .formatted(column.name(), name, column.type())))
                         .toList(),
                 context);
+    }
+
+    public static AnalyzedNode convertToUtc(AnalyzedNode rows, AnalysisContext context) {
         return PlanBuilder.project(
-                converted,
-                converted.outputs().stream().map(StoredValues::convertToUtc).toList(),
-                context);
+                rows, rows.outputs().stream().map(StoredValues::convertToUtc).toList(), context);
     }
 
     /** @param sources has collected the analysis of {@code rows} */

@@ -72,6 +72,7 @@ public final class AnalysisContext implements SourceLoader {
     private int symbolCount;
     private int relationCount;
     private long routineWork;
+    private final List<String> planNotes = new ArrayList<>();
     private int privilegedReadCount;
 
     /** {@code parameterValues} is null to describe a prepared statement, whose parameters are then untyped nulls. */
@@ -176,6 +177,15 @@ public final class AnalysisContext implements SourceLoader {
             table.ifPresent(getResolver().metadata()::reportRuleTable);
         }
         return table;
+    }
+
+    /** Adds a line to the output of EXPLAIN. */
+    public void addPlanNote(String note) {
+        planNotes.add(note);
+    }
+
+    public List<String> listPlanNotes() {
+        return List.copyOf(planNotes);
     }
 
     /** Like {@link #findTable}, which has not found {@code name}. */
