@@ -30,6 +30,10 @@ public final class HeapSizes {
     private static final long TASK_BYTES = 448;
 
     private static final long ATTEMPT_BYTES = 400;
+
+    /** The scheduler forms up to about 60 tasks of one stage for each of 250 workers. */
+    private static final int MAX_GROUPED_TASK_COUNT = 15_000;
+
     /** The headers of a string, array or small record, and the reference to it. */
     private static final long OBJECT_BYTES = 48;
 
@@ -124,13 +128,17 @@ public final class HeapSizes {
         return estimateRegistration(query.getRegistration()) - estimateRegistration(query.getTruncatedRegistration());
     }
 
-    /** Returns the size of a stage once each of its morsels has run as a task of its own. */
+    /** Returns the size of a stage once each of its tasks has run. */
     static long estimateStage(StagePlan plan) {
         return STAGE_BYTES
                 + estimateText(plan.description())
                 + plan.fragment().length
                 + estimateArrays(plan.morselInputs())
-                + plan.morselInputs().size() * (TASK_BYTES + ATTEMPT_BYTES);
+                + estimateTaskCount(plan, plan.morselInputs().size()) * (TASK_BYTES + ATTEMPT_BYTES);
+    }
+
+    private static int estimateTaskCount(StagePlan plan, int morselCount) {
+        return plan.maxTaskInputBytes() == Long.MAX_VALUE ? Math.min(morselCount, MAX_GROUPED_TASK_COUNT) : morselCount;
     }
 
     static long estimateFailure(@Nullable Failure failure) {
@@ -140,7 +148,7 @@ public final class HeapSizes {
     private static long estimateTasks(StageState stage) {
         return stage.getTasks().isEmpty()
                 ? 0
-                : stage.getMorselCount() * TASK_BYTES
+                : estimateTaskCount(stage.getPlan(), stage.getMorselCount()) * TASK_BYTES
                         + stage.getTotals().attemptCount() * ATTEMPT_BYTES
                         + stage.getFailureBytes();
     }

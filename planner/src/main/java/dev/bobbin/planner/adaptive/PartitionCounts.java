@@ -7,6 +7,11 @@ import java.util.stream.Stream;
 /** Chooses how many partitions an exchange has. */
 record PartitionCounts(PlanningLimits limits, StageSettings settings) {
     private static final int MAX_PARTITION_BITS = 14;
+    private static final double MIN_FRAME_BYTES = 4 << 10;
+    private static final int GROWTH_FACTOR = 4;
+
+    /** A morsel's frames for one partition have at least this size, unless the session sets the partition count. */
+    private static final double MIN_SMALL_BLOCK_BYTES = 2 * MIN_FRAME_BYTES;
 
     private static final int MIN_PARTITION_COUNT = 64;
 
@@ -44,20 +49,11 @@ record PartitionCounts(PlanningLimits limits, StageSettings settings) {
                         .sum());
     }
 
-    /**
-     * A task reads all {@code states} of its groups, but holds only one for each group. Where the partitions would leave the producers too few
-     * waves, part of the margin for a wrong {@code groupCount} comes from the consumers' larger memory limit instead.
-     */
+    /** A task reads all {@code states} of its groups, but holds only one for each group. */
     int getAggregatePartitionBits(Estimate states, double groupCount) {
         double sizeBytes = Math.min(states.rowCount(), CostModel.ESTIMATE_ERROR_FACTOR * groupCount)
                 * states.rowSize().getBytes();
-        double maxBytesForWaves = PARTITION_MEMORY_FRACTION
-                * limits.taskMemoryBytes()
-                * Long.highestOneBit(
-                        StageShapes.MAX_EXTRA_WAVE_BLOCK_COUNT / StageShapes.LONG_EQUAL_WAVE_COUNT / limits.width());
-        return getPartitionBits(
-                states.rowCount(),
-                Math.min(sizeBytes, Math.max(maxBytesForWaves, sizeBytes / PlanningLimits.MAX_TASK_MEMORY_FACTOR)));
+        return getPartitionBits(states.rowCount(), sizeBytes);
     }
 
     private int getPartitionBits(double rowCount, double sizeBytes) {
@@ -72,8 +68,8 @@ record PartitionCounts(PlanningLimits limits, StageSettings settings) {
                         MIN_PARTITIONS_PER_THREAD * limits.width(),
                         PARTITIONS_PER_THREAD * limits.width()));
         double forMemory = sizeBytes / (limits.taskMemoryBytes() * PARTITION_MEMORY_FRACTION);
-        double forFrames = Long.highestOneBit(
-                (long) (limits.taskMemoryBytes() * OUTPUT_BUFFER_FRACTION / StageShapes.MIN_FRAME_BYTES));
+        double forFrames =
+                Long.highestOneBit((long) (limits.taskMemoryBytes() * OUTPUT_BUFFER_FRACTION / MIN_FRAME_BYTES));
         double maxCount = Math.min(forFrames, 1 << MAX_PARTITION_BITS);
         double forGrowth = Math.min(getGrowthPartitionCount(rowCount), maxCount);
         return toPartitionBits(Doubles.max(
@@ -82,25 +78,11 @@ record PartitionCounts(PlanningLimits limits, StageSettings settings) {
                 forMemory > FULL_SPILL_FACTOR * maxCount ? maxCount / 2 : Math.min(forMemory, maxCount)));
     }
 
-    /** Returns whether the threads alone, and not memory, ask for {@code partitionCount} partitions. */
-    boolean isForParallelism(int partitionCount, double rowCount) {
-        return partitionCount <= PARTITIONS_PER_THREAD * limits.width()
-                || partitionCount <= 1 << toPartitionBits(getGrowthPartitionCount(rowCount));
-    }
-
     private double getGrowthPartitionCount(double rowCount) {
         return Doubles.min(
-                (double) StageShapes.GROWTH_FACTOR * PARTITIONS_PER_THREAD * limits.width(),
+                (double) GROWTH_FACTOR * PARTITIONS_PER_THREAD * limits.width(),
                 rowCount / MIN_GROWTH_PARTITION_ROW_COUNT,
                 MAX_GROWTH_PARTITION_COUNT);
-    }
-
-    /** Reduces {@code partitionBits} for a stage whose input forces more tasks on it than the block budget allows. */
-    int limitPartitionBits(int partitionBits, int taskCount) {
-        return settings.hashPartitionCount() > 0
-                ? partitionBits
-                : Math.min(partitionBits, toPartitionBits((double)
-                        Long.highestOneBit(StageShapes.MAX_BLOCK_COUNT / taskCount)));
     }
 
     /**
@@ -115,7 +97,7 @@ record PartitionCounts(PlanningLimits limits, StageSettings settings) {
         int storedBits = toPartitionBits(Doubles.max(
                 MIN_PARTITION_COUNT,
                 2.0 * PARTITIONS_PER_THREAD * limits.width(),
-                savedBytes / taskCount / StageShapes.MIN_SMALL_BLOCK_BYTES,
+                savedBytes / taskCount / MIN_SMALL_BLOCK_BYTES,
                 savedBytes / new StageShapes(limits, settings).getMaxPartitionBytes()));
         return Math.clamp((long) partitionBits - storedBits, 0, MAX_GROUP_BITS);
     }

@@ -25,7 +25,7 @@ final class SliceDivider {
     }
 
     List<ExchangeSlice> divideEqually(ExchangeSlice slice, int partCount) {
-        return divideSlice(slice, new TaskWaves(partCount, List.of(1.0)));
+        return divideSlice(slice, new TaskWaves(partCount, 1));
     }
 
     /** Returns at least one part of {@code slice}, which has whole partitions, and at most one for each task of {@code waves}. */

@@ -192,7 +192,7 @@ final class StepBuilder {
         subtrees.put(pipeline, subtree);
     }
 
-    /** Adds a stage with {@code partitionBits}, or with fewer if it would exceed its block budget. Equal subtrees share one. */
+    /** Adds a stage with {@code partitionBits}. Equal subtrees share one. */
     ExchangeRead addHashStage(Pipeline pipeline, List<Integer> keys, int partitionBits, boolean spreadNulls) {
         return getOrAddHashStage(pipeline, keys, partitionBits, spreadNulls, false);
     }
@@ -227,11 +227,7 @@ final class StepBuilder {
                     int groupBits = sampleRowCount > 0
                             ? 0
                             : partitionCounts.getGroupBits(pipeline.estimate(), partitionBits, taskCount);
-                    return new StageOutput.Hash(
-                            keys,
-                            partitionCounts.limitPartitionBits(partitionBits, taskCount) - groupBits,
-                            spreadNulls,
-                            sampleRowCount);
+                    return new StageOutput.Hash(keys, partitionBits - groupBits, spreadNulls, sampleRowCount);
                 },
                 false);
     }

@@ -41,25 +41,12 @@ final class TaskPlanner {
         return planTasks(pipeline, shapes.getTaskBudget(pipeline.estimate(), 1, threadCount));
     }
 
-    /** The {@code fixedWork} of {@code budget} is that of the output. This method adds that of the inputs. */
+    /** Returns the morsels of a stage that writes a table. */
+    List<TaskInputs> planWriterTasks(Pipeline pipeline) {
+        return planTasks(pipeline, shapes.getWriterBudget());
+    }
+
     List<TaskInputs> planTasks(Pipeline pipeline, TaskBudget budget) {
-        return divideInput(pipeline, budget.addFixedWork(estimateFixedReadWork(pipeline.source())));
-    }
-
-    /** Returns the fixed work of reading from every producer, if each task of {@code source} does that. */
-    private long estimateFixedReadWork(TaskSource source) {
-        return switch (source) {
-            case TaskSource.Partitions partitions ->
-                partitions.inputs().stream()
-                        .mapToLong(input -> shapes.estimateFixedReadWork(sizes.getMorselCount(input.stageId())))
-                        .sum();
-            case TaskSource.SomePartitions some
-            when !some.range().divisible() -> shapes.estimateFixedReadWork(sizes.getMorselCount(some.stageId()));
-            default -> 0;
-        };
-    }
-
-    private List<TaskInputs> divideInput(Pipeline pipeline, TaskBudget budget) {
         List<TaskInputs> tasks = switch (pipeline.source()) {
             case TaskSource.OneTask one -> List.of(one.inputs());
             case TaskSource.Assigned assigned -> assigned.tasks();
@@ -129,9 +116,9 @@ final class TaskPlanner {
         return new TaskPlanner(shapes.withoutSizeLimits(), sizes).planEqualTasks(input, partCount);
     }
 
-    /** Returns {@code taskCount} tasks that do not taper, or as many as the input and the size limits require. */
+    /** Returns {@code taskCount} morsels, or as many as the input and the size limits require. */
     List<TaskInputs> planEqualTasks(Pipeline input, int taskCount) {
-        return divideInput(
+        return planTasks(
                 input.withRoot(input.root(), input.estimate().withWork(taskCount * CostModel.MIN_TASK_WORK)),
                 shapes.getTaskBudget(input.estimate(), 1, taskCount));
     }
@@ -231,9 +218,8 @@ final class TaskPlanner {
     private List<TaskInputs> planSplitTasks(TaskSource.Splits source, Estimate output, TaskBudget budget) {
         long[] splitSizes = source.splits().stream().mapToLong(Split::sizeBytes).toArray();
         long payloadBytes = CostModel.sumPayloadBytes(source.splits());
-        return shapes
-                .planScanWaves(
-                        output,
+        return StageShapes.planWaves(
+                        output.work(),
                         budget,
                         Math.min(
                                 getMaxTaskFraction(Arrays.stream(splitSizes).sum()),
@@ -273,7 +259,8 @@ final class TaskPlanner {
     private List<TaskInputs> planProducerTasks(int inputId, int stageId, Pipeline pipeline, TaskBudget budget) {
         TaskInputs all = readAll(pipeline.source());
         ExchangeSlice slice = Objects.requireNonNull(all.slices().get(inputId));
-        TaskWaves waves = shapes.planWaves(pipeline.estimate().work(), budget, getMaxTaskFraction(slice.sizeBytes()));
+        TaskWaves waves =
+                StageShapes.planWaves(pipeline.estimate().work(), budget, getMaxTaskFraction(slice.sizeBytes()));
         return new SliceDivider(sizes, stageId)
                 .divideSlice(slice, waves).stream()
                         .map(part -> readSlice(inputId, part))
@@ -281,7 +268,7 @@ final class TaskPlanner {
     }
 
     private TaskWaves planPartitionWaves(Pipeline pipeline, TaskBudget budget) {
-        return shapes.planWaves(
+        return StageShapes.planWaves(
                 pipeline.estimate().work(),
                 budget.withoutTaskLimit(),
                 (double) shapes.getMaxPartitionBytes()

@@ -33,7 +33,7 @@ record WriteDistributor(Distributor distributor, StepBuilder step, TableWrite wr
         Estimate estimate = input.estimate();
         int width = step.getCosts().limits().width();
         double sizeBytes = estimateSizeBytes(input);
-        List<TaskInputs> tasks = step.getTaskPlanner().planTasks(input, width);
+        List<TaskInputs> tasks = step.getTaskPlanner().planWriterTasks(input);
         if (tasks.size() == 1 || fillsFiles(sizeBytes, tasks)) {
             return addWriter(input, input.root(), tasks);
         }
@@ -54,8 +54,7 @@ record WriteDistributor(Distributor distributor, StepBuilder step, TableWrite wr
             WriterTaskPlanner planner = new WriterTaskPlanner(step.getCosts(), step.getSizes(), read);
             return addWriter(input, planner.hasManyPartitionsPerTask() ? sortRows(read) : read, planner.planTasks());
         }
-        List<TaskInputs> tasks =
-                step.getTaskPlanner().planTasks(input, step.getCosts().limits().width());
+        List<TaskInputs> tasks = step.getTaskPlanner().planWriterTasks(input);
         if (write.estimatedPartitionCount() <= MAX_UNSHUFFLED_PARTITION_COUNT
                 && fillsFiles(estimateSizeBytes(input), tasks)) {
             return addWriter(input, input.root(), tasks);

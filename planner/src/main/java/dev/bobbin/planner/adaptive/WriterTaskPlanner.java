@@ -57,7 +57,7 @@ final class WriterTaskPlanner {
         for (int start = 0, end; start < partitionSizes.length; start = end) {
             end = findMergedEnd(start, Math.min(maxMergedBytes, maxFileBytes));
             ExchangeSlice slice = StageSizes.createSlice(partitionSizes, start, end);
-            int partCount = Math.clamp(slice.sizeBytes() / maxFileBytes, 1, StageShapes.MAX_TASK_COUNT);
+            int partCount = Math.clamp(slice.sizeBytes() / maxFileBytes, 1, StageShapes.MAX_MORSEL_COUNT);
             divider.divideEqually(slice, partCount)
                     .forEach(part -> tasks.add(TaskPlanner.readSlice(read.inputId(), part)));
         }

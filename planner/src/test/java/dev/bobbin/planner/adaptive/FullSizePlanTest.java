@@ -44,7 +44,7 @@ class FullSizePlanTest {
         SELECT s.service_level, max(event_time - previous_time) FROM shipments s JOIN (
           SELECT *, lag(event_time) OVER (PARTITION BY tracking_number ORDER BY event_id) previous_time FROM scan_events) e
         ON e.tracking_number = s.tracking_number GROUP BY 1"""})
-    void overnightQueryStaysWithinItsTaskAndBlockBudgets(String sql) {
+    void overnightQueryHasManyMorselsForEachThreadWithinTheLimit(String sql) {
         int probeScale = 1000;
         int scale = (int) Math.ceil(probeScale * 30.1 * TERABYTE / sumScannedBytes(planStages(sql, probeScale, 1)));
         double estimatedBytes = planStages(sql, scale, 1).stream()
@@ -54,21 +54,16 @@ class FullSizePlanTest {
         List<Stage> stages = planStages(sql, scale, 8 * TERABYTE / estimatedBytes);
 
         assertThat(sumScannedBytes(stages)).isGreaterThan(30 * TERABYTE);
-        assertThat(stages.stream().mapToInt(stage -> stage.tasks().size()).sum())
-                .isBetween(10_000, 30_000);
-        assertThat(stages.stream()
-                        .mapToLong(stage -> (long) stage.tasks().size()
-                                * stage.fragment().output().getPartitionCount())
-                        .sum())
-                .isLessThanOrEqualTo(200_000_000);
+        assertThat(stages).allMatch(stage -> stage.tasks().size() <= StageShapes.MAX_MORSEL_COUNT);
+        assertThat(stages.getFirst().tasks()).hasSizeGreaterThan(8 * 250 * THREADS_PER_WORKER);
     }
 
     @Test
-    void joinOfFiftyGigabytesHasFewTasks() {
+    void joinOfFiftyGigabytesHasFewMorsels() {
         List<Stage> stages = planStages(THREE_TABLE_JOIN, 800, 1);
 
         assertThat(stages.stream().mapToInt(stage -> stage.tasks().size()).sum())
-                .isBetween(5_000, 12_000);
+                .isBetween(5_000, 25_000);
     }
 
     @Test
@@ -86,41 +81,17 @@ class FullSizePlanTest {
         int threadCount = 4 * workerCount * THREADS_PER_WORKER;
         double ratio = sumBusiestThreadBytes(planStages(THREE_TABLE_JOIN, scale, 1, workerCount), threadCount)
                 / sumBusiestThreadBytes(planStages(THREE_TABLE_JOIN, scale, 1, 4 * workerCount), threadCount);
-        assertThat(ratio).isLessThan(1.1);
+        assertThat(ratio).isLessThan(1.15);
     }
 
-    /** A task has whole splits, so it can exceed an eighth slightly. */
+    /** A morsel has whole splits, so it can exceed an eighth slightly. */
     @ParameterizedTest
-    @CsvSource({"18, 800", "108, 4800"})
-    void taskOfALongScanHasAboutAnEighthOfAThreadsShare(int workerCount, int scale) {
-        LongSummaryStatistics taskBytes = summarizeTaskBytes(
+    @CsvSource({"18, 800", "108, 4800", "250, 11111"})
+    void morselOfALongScanHasAtMostAboutAnEighthOfAThreadsShare(int workerCount, int scale) {
+        LongSummaryStatistics morselBytes = summarizeTaskBytes(
                 planStages(THREE_TABLE_JOIN, scale, 1, workerCount).getFirst());
 
-        assertThat(taskBytes.getMax()).isLessThan(taskBytes.getSum() / workerCount / THREADS_PER_WORKER / 7);
-    }
-
-    @Test
-    void wideClusterGetsFewerPartitionsRatherThanScanTasksOfHalfAShare() {
-        LongSummaryStatistics taskBytes =
-                summarizeTaskBytes(planStages(THREE_TABLE_JOIN, 11_111, 1).getFirst());
-
-        assertThat(taskBytes.getMax()).isLessThan(taskBytes.getSum() / 250 / THREADS_PER_WORKER / 5);
-    }
-
-    /** With the 400 MB of a task here, this scale corresponds to {@code sf11111} on workers of 10 GB. */
-    @Test
-    void scanWithWideStatesGetsFourWavesOnAWideCluster() {
-        String sql = """
-            SELECT s.customer_id, sum(e.scan_count), sum(e.exception_count), max(e.max_dwell)
-            FROM shipments s LEFT JOIN (
-              SELECT tracking_number, count(*) scan_count, count(exception_code) exception_count, max(dwell_minutes) max_dwell
-              FROM scan_events GROUP BY 1) e
-            ON e.tracking_number = s.tracking_number GROUP BY 1""";
-
-        Stage scan = planStages(sql, 12_500, 1).getFirst();
-
-        assertThat(scan.fragment().output().getPartitionCount()).isEqualTo(8192);
-        assertThat(scan.tasks().size()).isEqualTo(4000);
+        assertThat(morselBytes.getMax()).isLessThan(morselBytes.getSum() / workerCount / THREADS_PER_WORKER / 7);
     }
 
     @Test

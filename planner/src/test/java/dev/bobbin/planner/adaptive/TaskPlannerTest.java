@@ -30,12 +30,12 @@ class TaskPlannerTest {
     }
 
     @Test
-    void lastWaveIsSmall() {
-        List<TaskInputs> tasks = planTasks(SyntheticStages.divideEqually(1024 * MEGABYTE, 4096), 1e8);
+    void longStageHasManyEqualMorsels() {
+        List<TaskInputs> morsels = planTasks(SyntheticStages.divideEqually(1024 * MEGABYTE, 16_384), 1e8);
 
-        assertThat(tasks).hasSize(10 * THREAD_COUNT);
-        assertThat(tasks.getLast().estimatedSizeBytes())
-                .isLessThan(tasks.getFirst().estimatedSizeBytes() / 3);
+        assertThat(morsels)
+                .hasSizeBetween(20 * THREAD_COUNT, 40 * THREAD_COUNT)
+                .allMatch(morsel -> morsel.estimatedSizeBytes() < 1.2 * 1024 * MEGABYTE / morsels.size());
     }
 
     @Test
