@@ -14,6 +14,7 @@ import dev.bobbin.cli.local.RestartCommand;
 import dev.bobbin.cli.local.StatusCommand;
 import dev.bobbin.cli.local.UpCommand;
 import dev.bobbin.cli.node.BackUpCatalogCommand;
+import dev.bobbin.cli.node.CheckRulesCommand;
 import dev.bobbin.cli.node.ConfigurationReferenceCommand;
 import dev.bobbin.cli.node.NodeCommand;
 import dev.bobbin.cli.node.RecoverCoordinatorCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Option;
             AdminCommand.class,
             GenerateKeysCommand.class,
             HashPasswordCommand.class,
+            CheckRulesCommand.class,
             NodeCommand.class,
             GenerateConfigCommand.class,
             ConfigurationReferenceCommand.class,

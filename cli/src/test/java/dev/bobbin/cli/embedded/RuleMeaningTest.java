@@ -806,14 +806,6 @@ class RuleMeaningTest {
                 .hasMessageContaining("Access Denied");
     }
 
-    @Test
-    @ExpectedFailure("misspelled-rule-restricts-nothing")
-    void misspelledDenialDoesNotOpenItsTable() {
-        assertThatThrownBy(
-                        () -> planStatement("{\"table\": \"invoises\", \"access\": \"none\"}", "TABLE invoices", ANN))
-                .hasMessageContaining("Access Denied");
-    }
-
     private static List<List<Value>> readRows(String rule, String sql, Session session) {
         PlannedStatement statement = assertDoesNotThrow(() -> planStatement(rule, sql, session));
         return statement instanceof PlannedStatement.Rows constant

@@ -237,6 +237,16 @@ public final class AccessRules {
                 .map(AccessRule::viewUser);
     }
 
+    List<Integer> listDecidingRuleNumbers(UserIdentity identity, TableName name) {
+        return listDecidingRules(identity, name).stream()
+                .map(rule -> rules.indexOf(rule) + 1)
+                .toList();
+    }
+
+    List<AccessRule> getRules() {
+        return rules;
+    }
+
     String describeRules() {
         return rules.toString();
     }
