@@ -9,6 +9,7 @@
 - **Failed attempts:** None was built. A pointer to the owner's location fails if the importer may not access it, or has another directory at that path. A notice of whole directories that a kill leaves
   behind would refuse the imports of live files.
 - **Cost:** Each record needs one more search for its claims. Outside the location it also needs one write for each 10,000 files, two listings and a deletion. Not timed.
-- **Not covered:** An owner that cannot write the list deletes without it, since a full volume would otherwise stay full. The importer then has no evidence of the deletion in
-  that directory. `anImportFailsIfAnOwnerThatCannotWriteItsListHasBegunTheDeletion` is expected to fail.
-- **Test:** `OtherClusterTest.anImportFailsIfADeletionOutsideTheOwnersLocationHasBegun`, and the five tests after it.
+- **Not covered:** An owner that cannot write the list deleted without it, since a full volume would otherwise stay full. An importer that could not write its own list succeeded too.
+- **Second fix:** `ForeignClaims` refuses every import from another cluster's claim, and both kinds of lists are no longer written. The collector still reads the existing
+  lists of protected files. The cost is a copy of the rows, and a claim for a second cluster on the same catalogs.
+- **Test:** `OtherClusterTest`.

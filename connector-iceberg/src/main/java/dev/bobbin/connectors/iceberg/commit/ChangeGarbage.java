@@ -23,7 +23,7 @@ import dev.bobbin.connectors.iceberg.change.UndropTable;
 import dev.bobbin.connectors.iceberg.deletion.CommitReceipts;
 import dev.bobbin.connectors.iceberg.deletion.DroppedTables;
 import dev.bobbin.connectors.iceberg.deletion.ExpiryIntents;
-import dev.bobbin.connectors.iceberg.deletion.ForeignLists;
+import dev.bobbin.connectors.iceberg.deletion.ForeignClaims;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
@@ -85,8 +85,8 @@ public final class ChangeGarbage {
         List<String> files = listImportedFiles(change);
         if (!files.isEmpty()) {
             SnapshotChange write = (SnapshotChange) change;
+            new ForeignClaims(recorder.claims()).checkFiles(listUncopiedFiles(change));
             collector.protectImportedFiles(key, write.table().name(), write.directory(), files);
-            new ForeignLists(recorder).addFiles(key, listUncopiedFiles(change));
         }
     }
 
@@ -117,7 +117,7 @@ public final class ChangeGarbage {
         }
         if (update instanceof Update.RegisterTable registration
                 && !(change instanceof UndropTable undrop && undrop.table().isDroppedVersion())) {
-            new ForeignLists(recorder).addTable(key, registration.originalLocation());
+            new ForeignClaims(recorder.claims()).checkTable(registration.originalLocation());
             collector.protectRegisteredFiles(key, registration);
         }
     }
@@ -235,14 +235,6 @@ public final class ChangeGarbage {
     /** Follows the proof that {@code change} is never committed. */
     private void discardProtection(String key, CatalogChange change) {
         recorder.discardChange(key);
-        ForeignLists lists = new ForeignLists(recorder);
-        switch (change) {
-            case RegisterTable registration -> lists.removeTable(key, registration.metadataLocation());
-            case UndropTable undrop
-            when !undrop.table().isDroppedVersion() ->
-                lists.removeTable(key, undrop.table().metadataLocation());
-            default -> lists.removeFiles(key, listUncopiedFiles(change));
-        }
         if (!listImportedFiles(change).isEmpty()) {
             collector.releaseImportedFiles(key, listImportedFiles(change));
         }

@@ -33,7 +33,6 @@ final class CatalogReferences {
     private final List<String> damagedRecords = new ArrayList<>();
     private final Map<String, QualifiedName> tablesByImportedFile = new HashMap<>();
     private final Set<String> listRoots = new HashSet<>();
-    private final Set<String> knownLists = new HashSet<>();
     private final Set<String> candidates;
     private final Map<String, List<String>> filesByMetadataLocation = new HashMap<>();
     private final Map<String, String> listDirectoriesByProtectedFile = new HashMap<>();
@@ -95,15 +94,9 @@ final class CatalogReferences {
     void addProtectedFiles(FileStorage storage, String root) {
         if (!listRoots.contains(root)) {
             ProtectedFiles lists = new ProtectedFiles(storage, root);
-            lists.forEachFile(storage.listAllFiles(lists.getDirectory()).keySet(), knownLists, this::addProtectedFile);
+            lists.forEachFile(this::addProtectedFile);
             listRoots.add(root);
         }
-    }
-
-    /** Reads the lists that have been added in {@code root} during this pass. */
-    void refreshProtectedFiles(FileStorage storage, String root) {
-        ProtectedFiles lists = new ProtectedFiles(storage, root);
-        lists.forEachFile(lists.listFiles(_ -> {}), knownLists, this::addProtectedFile);
     }
 
     private void addProtectedFile(String file, String listDirectory) {
@@ -113,7 +106,7 @@ final class CatalogReferences {
         }
     }
 
-    /** Reads the lists that a catalog may have written for the table of {@code record} when it had another location, and the {@link ForeignLists} of {@code plan}. */
+    /** Reads the lists that a catalog may have written for the table of {@code record} when it had another location, and those that another cluster of release 0.5.0 has written above the files of {@code plan}. */
     void addEarlierProtection(FileStorage storage, GarbageRecord record, DeletionPlan plan) {
         List<String> roots = record.layout().listClaimedDirectories(plan.streamFiles()).stream()
                 .flatMap(directory -> LocalStorage.findPath(directory).isPresent()

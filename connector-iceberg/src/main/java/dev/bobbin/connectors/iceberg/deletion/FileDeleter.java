@@ -35,7 +35,6 @@ record FileDeleter(
         String catalog,
         boolean isPurge,
         DeletionPass pass,
-        StorageClaims claims,
         CatalogReferences references,
         DirectoryTables directoryTables,
         Set<String> batchLocations,
@@ -50,14 +49,6 @@ record FileDeleter(
      * @throws DeferredDeletionException if the record must stay
      */
     List<String> deleteUnusedFiles(Entry entry, DeletionPlan plan, Runnable versionCheck) {
-        DeletionLists deletionLists = DeletionLists.findDirectories(pass.store(), claims, entry, plan);
-        List<String> warnings = deleteOrKeepFiles(entry, plan, deletionLists, versionCheck);
-        deletionLists.removeLists();
-        return warnings;
-    }
-
-    private List<String> deleteOrKeepFiles(
-            Entry entry, DeletionPlan plan, DeletionLists deletionLists, Runnable versionCheck) {
         GarbageRecord record = entry.header();
         GarbageStore store = pass.store();
         FileStorage storage = store.getStorage();
@@ -92,7 +83,7 @@ record FileDeleter(
             }
         }
         versionCheck.run();
-        return deleteFiles(entry, plan, deletionLists, others);
+        return deleteFiles(entry, plan, others);
     }
 
     private boolean isInBatch(ListedRelation relation) {
@@ -133,8 +124,7 @@ record FileDeleter(
                         .isPresent();
     }
 
-    private List<String> deleteFiles(
-            Entry entry, DeletionPlan plan, DeletionLists deletionLists, OtherRelations others) {
+    private List<String> deleteFiles(Entry entry, DeletionPlan plan, OtherRelations others) {
         GarbageRecord record = entry.header();
         FileStorage storage = pass.store().getStorage();
         String exclusiveDirectory = others.sharesDirectories() ? null : plan.ownedDirectory();
@@ -164,7 +154,6 @@ record FileDeleter(
                 checkMayDelete(Collections.min(unused));
             }
             pass.beginDeletion(entry);
-            deletionLists.addFiles(unused, references);
             levels.forEach(level -> storage.deleteFiles(List.copyOf(Sets.intersection(level, unused))));
             storage.deleteFiles(unused.stream()
                     .flatMap(file -> Stream.ofNullable(newTombstones.get(IcebergLocations.getFileName(file))))

@@ -670,7 +670,6 @@ public final class IcebergCollector implements GarbageCollector {
                     calls.catalog(),
                     isPurge,
                     pass,
-                    claims,
                     references,
                     new DirectoryTables(
                             otherCatalogs.catalogs().get(),

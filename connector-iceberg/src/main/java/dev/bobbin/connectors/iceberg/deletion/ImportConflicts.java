@@ -67,7 +67,7 @@ final class ImportConflicts {
         return true;
     }
 
-    boolean includesAny(List<String> locations) {
+    private boolean includesAny(List<String> locations) {
         return locations.stream().map(realLocations::resolveFile).anyMatch(files::contains);
     }
 

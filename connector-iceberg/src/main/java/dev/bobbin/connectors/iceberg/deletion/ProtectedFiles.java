@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,10 +32,10 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The files that a table had when it was registered or unregistered, or that another cluster has imported, which no collector deletes. Each such change has a directory of
+ * The files that a table had when it was registered or unregistered, or that another cluster of release 0.5.0 has imported, which no collector deletes. Each such change has a directory of
  * immutable JSON arrays of locations, which stays until an operator deletes it.
  *
- * @param root the catalog's location, or a directory that another cluster has claimed
+ * @param root the catalog's location, or a directory above a table
  */
 public record ProtectedFiles(FileStorage storage, String root) {
     private static final JsonMapper MAPPER = new JsonMapper();
@@ -63,18 +62,11 @@ public record ProtectedFiles(FileStorage storage, String root) {
     }
 
     void addFiles(String key, Iterable<String> files) {
-        writeLists(getDirectory() + "/" + key, files);
-    }
-
-    void writeLists(String directory, Iterable<String> files) {
-        Iterables.partition(files, MAX_FILES_PER_LIST).forEach(part -> writeList(directory, part));
+        Iterables.partition(files, MAX_FILES_PER_LIST).forEach(part -> writeList(getDirectory() + "/" + key, part));
     }
 
     void removeLists(String key) {
-        deleteLists(getDirectory() + "/" + key);
-    }
-
-    void deleteLists(String directory) {
+        String directory = getDirectory() + "/" + key;
         storage.deleteFiles(List.copyOf(storage.listAllFiles(directory).keySet()));
         storage.deleteEmptyDirectories(directory);
     }
@@ -144,16 +136,10 @@ public record ProtectedFiles(FileStorage storage, String root) {
 
     /** Passes each protected file and the directory of its list. It throws if a list is unreadable. */
     void forEachFile(BiConsumer<String, String> consumer) {
-        forEachFile(storage.listAllFiles(getDirectory()).keySet(), new HashSet<>(), consumer);
-    }
-
-    /** @param knownLists are skipped, and receive each of {@code lists} that has been read */
-    void forEachFile(Iterable<String> lists, Set<String> knownLists, BiConsumer<String, String> consumer) {
-        for (String location : lists) {
-            if (location.endsWith(SUFFIX) && !knownLists.contains(location)) {
+        for (String location : storage.listAllFiles(getDirectory()).keySet()) {
+            if (location.endsWith(SUFFIX)) {
                 String directory = IcebergLocations.getParent(location);
                 readList(location).forEach(file -> consumer.accept(file, directory));
-                knownLists.add(location);
             }
         }
     }
@@ -175,7 +161,7 @@ public record ProtectedFiles(FileStorage storage, String root) {
         }
     }
 
-    List<String> readList(String location) {
+    private List<String> readList(String location) {
         try {
             return List.of(MAPPER.readValue(readBytes(location), String[].class));
         } catch (JacksonException e) {

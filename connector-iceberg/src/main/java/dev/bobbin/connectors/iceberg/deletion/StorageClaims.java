@@ -74,20 +74,11 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
                 .forEach(file -> storage.deleteFiles(List.of(getLocation(directory, file))));
     }
 
-    /** Returns the directories whose claims decide for {@code directories}. */
-    Set<String> findClaimedDirectories(Collection<String> directories) {
-        return findClaimedDirectories(directories, _ -> true);
-    }
-
-    /** Like {@link #findClaimedDirectories}, without those that have this cluster among their owners. */
-    Set<String> findForeignDirectories(Collection<String> directories) {
-        return findClaimedDirectories(
-                directories,
-                claims -> cluster.findName().filter(claims.files()::contains).isEmpty());
-    }
-
-    /** It lists the claims of each common ancestor once. */
-    private Set<String> findClaimedDirectories(Collection<String> directories, Predicate<Claims> filter) {
+    /**
+     * Returns a directory whose claims decide for one of {@code directories}, and do not include this cluster. It lists the claims of each
+     * common ancestor once.
+     */
+    Optional<String> findForeignDirectory(Collection<String> directories) {
         Map<String, Supplier<Set<String>>> listingsByPath = new ConcurrentHashMap<>();
         Function<String, Set<String>> lister = path -> listingsByPath
                 .computeIfAbsent(path, _ -> Suppliers.memoize(() -> listClaimFiles(path, _ -> {})))
@@ -95,9 +86,10 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
         return ParallelLoader.loadAll(List.copyOf(directories), directory -> findNearestClaims(directory, lister))
                 .stream()
                 .flatMap(Optional::stream)
-                .filter(filter)
+                .filter(claims ->
+                        cluster.findName().filter(claims.files()::contains).isEmpty())
                 .map(Claims::directory)
-                .collect(Collectors.toCollection(TreeSet::new));
+                .min(String::compareTo);
     }
 
     /** Returns the present and the earlier owners of {@code directory}. */

@@ -252,7 +252,7 @@ class AdoptionCommitTest extends CatalogFixture {
     }
 
     @Test
-    void aSecondRegistrationProtectsWhatTheOwnerHasWrittenSinceTheDrop() {
+    void aSecondRegistrationProtectsWhatTheOwnerHasWrittenSinceTheDrop() throws IOException {
         Map<String, String> arguments =
                 Map.of("table_location", getMetadata("t").location());
         Map<String, String> settings =
@@ -261,7 +261,7 @@ class AdoptionCommitTest extends CatalogFixture {
         Lakehouse owner = Lakehouse.connectCluster("c2-1", settings);
         owner.createSchema("s");
         first.execute(first.prepareCall("unregister_table", "t", Map.of()));
-        owner.execute(owner.prepareCall("register_table", "t", arguments));
+        runBeforeTheClaim(() -> owner.execute(owner.prepareCall("register_table", "t", arguments)));
 
         first.execute(first.prepareCall("register_table", "u", arguments));
         first.commit(first.prepareDrop("u"), Lakehouse.LEADER);

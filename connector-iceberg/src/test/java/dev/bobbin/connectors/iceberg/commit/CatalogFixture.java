@@ -278,4 +278,12 @@ abstract class CatalogFixture {
             }
         };
     }
+
+    /** Runs {@code action} while the warehouse has no claim, so that another cluster may import its files. */
+    void runBeforeTheClaim(Runnable action) throws IOException {
+        Path claims = warehouse.resolve(StorageClaims.DIRECTORY_NAME);
+        Path movedClaims = Files.move(claims, root.resolve("claims"));
+        action.run();
+        Files.move(movedClaims, claims);
+    }
 }

@@ -2,21 +2,20 @@ package dev.bobbin.connectors.iceberg.commit;
 
 import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ticker;
-import com.google.common.io.MoreFiles;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.deletion.RetentionClock;
 import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
-import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
-import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +25,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,9 +57,61 @@ class OtherClusterTest extends CatalogFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"register_table, true", "register_table, false", "add_files, true", "add_files, false"})
-    void theOwnerKeepsTheSharedFiles(String procedure, boolean isDrop) {
-        other.execute(prepareAdoption(procedure));
+    @CsvSource({"register_table, false", "register_table, true", "add_files, false", "add_files, true"})
+    void refusesTheOwnersFiles(String procedure, boolean isClaimInherited) throws IOException {
+        if (isClaimInherited) {
+            Files.move(warehouse.resolve(StorageClaims.DIRECTORY_NAME), root.resolve(StorageClaims.DIRECTORY_NAME));
+            Lakehouse.claimDirectory("other-1", root.resolve("other"));
+        }
+
+        assertRefused(prepareAdoption(procedure), isClaimInherited ? root : warehouse);
+
+        first.execute(first.prepareDrop("flat"));
+        assertThat(dataFile).doesNotExist();
+    }
+
+    @Test
+    void refusesAFileBehindASymbolicLink() throws IOException {
+        dataFile = Files.createSymbolicLink(root.resolve("other/link"), dataFile.getParent())
+                .resolve(dataFile.getFileName());
+
+        assertRefused(prepareAdoption("add_files"), warehouse);
+    }
+
+    @Test
+    void anImportFailsIfAnOwnerThatCannotWriteItsListHasBegunTheDeletion() throws IOException {
+        insertIntoClaimedDataDirectory();
+        Files.createFile(root.resolve("data/.bobbin-garbage"));
+
+        List<CommitResult> results = commitDuringDeletion(prepareAdoption("add_files"), dataFile.toString());
+
+        assertThat(results).singleElement().asString().contains("which another cluster has claimed");
+    }
+
+    @Test
+    void refusesFilesFromSeveralClaimedDirectories() throws IOException {
+        assertRefused(prepareImportFromTwoClaimedDirectories(), root.resolve("data/4"));
+    }
+
+    /** The table's own directory has no claim, and its import has preceded the owner's claim. */
+    @Test
+    void refusesToRegisterATableThatHasImportedTheOwnersFiles() throws IOException {
+        runBeforeTheClaim(() -> other.execute(prepareAdoption("add_files")));
+        String location = IcebergSnapshot.find(other.getTable("u"))
+                .orElseThrow()
+                .getMetadata()
+                .location();
+
+        assertRefused(other.prepareCall("register_table", "v", Map.of("table_location", location)), warehouse);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theOwnerKeepsTheFilesThatAnEarlierReleaseHasListed(boolean isDrop) throws IOException {
+        runBeforeTheClaim(() -> other.execute(prepareAdoption("add_files")));
+        Files.writeString(
+                Files.createDirectories(getListDirectory().resolve("key")).resolve("0.2.json"),
+                "[\"%s\"]".formatted(dataFile));
 
         first.execute(first.prepareDelete("flat", Expression.TRUE));
         first.commit(isDrop ? first.prepareDrop("flat") : prepareFullExpiry("flat"), LEADER);
@@ -71,221 +123,41 @@ class OtherClusterTest extends CatalogFixture {
         assertThat(other.readRows("u")).containsExactlyInAnyOrderElementsOf(createRows(0, 4));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"register_table", "add_files"})
-    void aStatementThatIsNeverCommittedProtectsNothing(String procedure) {
-        Write adoption = prepareAdoption(procedure);
-
-        var _ = other.commit(adoption, pauseOnce(() -> other.catalog().cleanUp(adoption.handle(), List.of(), false)));
-        first.execute(first.prepareDrop("flat"));
-
-        assertThat(dataFile).doesNotExist();
-    }
-
     @Test
-    void theOwnerKeepsAnImportedFileInAClaimedDataDirectory() throws IOException {
+    void theOwnerKeepsAListedFileInAClaimedDataDirectory() throws IOException {
         insertIntoClaimedDataDirectory();
-        other.execute(prepareAdoption("add_files"));
+        Files.writeString(
+                Files.createDirectories(root.resolve("data/.bobbin-garbage/.protected/key"))
+                        .resolve("0.2.json"),
+                "[\"%s\"]".formatted(dataFile));
 
         first.execute(first.prepareDrop("flat"));
 
         assertThat(first.listGarbage()).isEmpty();
-        assertThat(other.readRows("u")).isEqualTo(createRows(4, 5));
-    }
-
-    /** The owner has read the lists, and is about to delete its first file. */
-    @ParameterizedTest
-    @CsvSource({"register_table, true", "register_table, false", "add_files, true", "add_files, false"})
-    void eitherTheStatementOrTheOwnersDeletionFails(String procedure, boolean hasDeletionBegun) {
-        Write adoption = prepareAdoption(procedure);
-
-        List<CommitResult> results =
-                commitDuringDeletion(adoption, hasDeletionBegun ? dataFile.toString() : ".bobbin-deletion-probe");
-
-        if (hasDeletionBegun) {
-            assertThat(results).singleElement().asString().contains("whose deletion has begun");
-        } else {
-            assertThat(results).singleElement().isInstanceOf(CommitResult.Committed.class);
-            assertThat(other.readRows("u")).hasSize(4);
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void anImportFailsIfADeletionOutsideTheOwnersLocationHasBegun(boolean isDrop) throws IOException {
-        insertIntoClaimedDataDirectory();
-        Write adoption = prepareAdoption("add_files");
-        first.execute(first.prepareDelete("flat", Expression.TRUE));
-        first.commit(isDrop ? first.prepareDrop("flat") : prepareFullExpiry("flat"), LEADER);
-
-        List<CommitResult> results = commitDuringCollection(adoption, "deleteFiles", dataFile.toString());
-
-        assertThat(results).singleElement().asString().contains("whose deletion has begun");
-        assertThat(dataFile).doesNotExist();
-        assertThat(root.resolve("data/.bobbin-garbage/.deleting")).isEmptyDirectory();
-    }
-
-    /** The owner has read the lists and marked its record, and is about to write its own list. */
-    @Test
-    void anImportThatPrecedesADeletionOutsideTheOwnersLocationKeepsItsFile() throws IOException {
-        insertIntoClaimedDataDirectory();
-        Write adoption = prepareAdoption("add_files");
-        first.commit(first.prepareDrop("flat"), LEADER);
-
-        List<CommitResult> results = commitDuringCollection(adoption, "createFile", ".deleting");
-
-        assertThat(results).singleElement().isInstanceOf(CommitResult.Committed.class);
-        assertThat(other.readRows("u")).isEqualTo(createRows(4, 5));
-        assertThat(first.listGarbage()).isEmpty();
-        assertThat(root.resolve("data/.bobbin-garbage/.deleting")).isEmptyDirectory();
-    }
-
-    /** The claim is on the parent of the owner's location. */
-    @ParameterizedTest
-    @ValueSource(strings = {"register_table", "add_files"})
-    void theStatementFailsIfADeletionUnderAnInheritedClaimHasBegun(String procedure) throws IOException {
-        Files.move(warehouse.resolve(StorageClaims.DIRECTORY_NAME), root.resolve(StorageClaims.DIRECTORY_NAME));
-        Lakehouse.claimDirectory("other-1", root.resolve("other"));
-
-        List<CommitResult> results = commitDuringDeletion(prepareAdoption(procedure), dataFile.toString());
-
-        assertThat(results).singleElement().asString().contains("whose deletion has begun");
+        assertThat(dataFile).exists();
     }
 
     @Test
-    void anImportFailsIfADeletionInAnEarlierDataDirectoryHasBegun() throws IOException {
-        insertIntoDataDirectory(warehouse.resolve("earlier"), 4);
-        Write adoption = prepareAdoption("add_files");
-        Path earlierFile = dataFile;
-        insertIntoDataDirectory(warehouse.resolve("present"), 5);
+    void takesOverAnUnregisteredTableWhoseDirectoryItHasClaimed() {
+        String location = getMetadata("flat").location();
+        first.execute(first.prepareCall("unregister_table", "flat", Map.of()));
+        new StorageClaims(new LocalStorage(), () -> Optional.of("other-1"))
+                .claimDirectory(location, Map.of(), _ -> true);
 
-        List<CommitResult> results = commitDuringDeletion(adoption, earlierFile.toString());
-
-        assertThat(results).singleElement().asString().contains("whose deletion has begun");
-    }
-
-    @Test
-    void anInterruptedDeletionRefusesImportsUntilItsRepetitionEnds() throws IOException {
-        insertIntoClaimedDataDirectory();
-        Write adoption = prepareAdoption("add_files");
-        first.commit(first.prepareDrop("flat"), LEADER);
-        connectWithFailures("deleteFiles.*\\.parquet.*", "delete", new IOException("outage"))
-                .collectGarbage();
-
-        assertRejected(() -> other.execute(adoption), StandardErrorCode.TRANSACTION_CONFLICT);
-        first.collectGarbage();
-
-        assertThat(dataFile).doesNotExist();
-        assertThat(Lakehouse.listFiles(root.resolve("data/.bobbin-garbage"), ""))
-                .isEmpty();
-    }
-
-    @Test
-    void theOwnerDeletesGarbageOnAFullVolume() throws IOException {
-        insertIntoClaimedDataDirectory();
-        first.commit(first.prepareDrop("flat"), LEADER);
-
-        connectWithFailures(
-                        "createFile.*/data/\\.bobbin-garbage/.*", "write", new IOException("No space left on device"))
-                .collectGarbage();
-
-        assertThat(dataFile).doesNotExist();
-    }
-
-    @Test
-    @ExpectedFailure("import-during-deletion-outside-location")
-    void anImportFailsIfAnOwnerThatCannotWriteItsListHasBegunTheDeletion() throws IOException {
-        insertIntoClaimedDataDirectory();
-        Files.createFile(
-                Files.createDirectory(root.resolve("data/.bobbin-garbage")).resolve(".deleting"));
-
-        List<CommitResult> results = commitDuringDeletion(prepareAdoption("add_files"), dataFile.toString());
-
-        assertThat(results).singleElement().asString().contains("whose deletion has begun");
-    }
-
-    @Test
-    void theOwnerKeepsFilesThatAreImportedFromSeveralClaimedDirectories() throws IOException {
-        other.execute(prepareImportFromTwoClaimedDirectories());
-
-        first.execute(first.prepareDrop("flat"));
-
-        assertThat(first.listGarbage()).isEmpty();
-        assertThat(Lakehouse.listFiles(warehouse.resolve("s"), ".parquet")).hasSize(4);
-        assertThat(other.readRows("u")).containsExactlyInAnyOrderElementsOf(createRows(4, 6));
-    }
-
-    @Test
-    void anImportFromSeveralClaimedDirectoriesFailsIfADeletionHasBegun() throws IOException {
-        List<CommitResult> results =
-                commitDuringDeletion(prepareImportFromTwoClaimedDirectories(), dataFile.toString());
-
-        assertThat(results).singleElement().asString().contains("whose deletion has begun");
-    }
-
-    @Test
-    void anImportFromSeveralClaimedDirectoriesThatIsNeverCommittedProtectsNothing() throws IOException {
-        Write adoption = prepareImportFromTwoClaimedDirectories();
-
-        var _ = other.commit(adoption, pauseOnce(() -> other.catalog().cleanUp(adoption.handle(), List.of(), false)));
-        first.execute(first.prepareDrop("flat"));
-
-        assertThat(Lakehouse.listFiles(root.resolve("data"), ".parquet")).isEmpty();
-    }
-
-    /** The registered table is that of a third cluster, whose import has no list, and whose own directory has no claim. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aRegistrationListsTheFilesThatItsTableHasImported(boolean isCommitted) throws IOException {
-        other.execute(prepareAdoption("add_files"));
-        MoreFiles.deleteRecursively(getListDirectory());
-        String location = IcebergSnapshot.find(other.getTable("u"))
-                .orElseThrow()
-                .getMetadata()
-                .location();
-        Write registration = other.prepareCall("register_table", "v", Map.of("table_location", location));
-
-        var _ = other.commit(
-                registration,
-                isCommitted
-                        ? LEADER
-                        : pauseOnce(() -> other.catalog().cleanUp(registration.handle(), List.of(), false)));
-        first.execute(first.prepareDrop("flat"));
-
-        assertThat(Files.exists(dataFile)).isEqualTo(isCommitted);
-    }
-
-    @Test
-    void aRefusedRepetitionLeavesOnlyTheFirstList() throws IOException {
-        other.execute(prepareAdoption("add_files"));
-
-        assertRejected(() -> other.execute(prepareImport()), StandardErrorCode.ALREADY_EXISTS);
-
-        assertThat(Lakehouse.listFiles(getListDirectory(), "")).hasSize(1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"register_table", "add_files"})
-    void theStatementSucceedsIfItCannotWriteToTheOwnersStorage(String procedure) throws IOException {
-        Files.createDirectories(getListDirectory().getParent());
-        Files.createFile(getListDirectory());
-
-        other.execute(prepareAdoption(procedure));
+        other.execute(other.prepareCall("register_table", "u", Map.of("table_location", location)));
 
         assertThat(other.readRows("u")).hasSize(4);
     }
 
     /** The workers copy a file that has timestamps in milliseconds, so the table never refers to it. */
     @Test
-    void aFileThatIsCopiedIsNotListed() throws IOException {
+    void aFileThatIsCopiedPassesTheCheckOfClaims() throws IOException {
         dataFile = warehouse.resolve("milliseconds.parquet");
         DuckDb.writeParquet(
                 dataFile, "SELECT 1::BIGINT AS id, '2024-06-01'::TIMESTAMP_MS AS \"at\"", "COMPRESSION zstd");
-        List<Boolean> hasLists = new ArrayList<>();
 
-        var _ = other.commit(prepareAdoption("add_files"), () -> hasLists.add(Files.exists(getListDirectory())));
-
-        assertThat(hasLists).containsOnly(false);
+        // This fixture has no workers, so the later check of their copies fails.
+        assertThatThrownBy(() -> other.execute(prepareAdoption("add_files"))).hasMessageContaining("other row counts");
     }
 
     /** The catalogs of a claiming cluster are visible to the collector, so a list would only prevent an erasure. */
@@ -297,6 +169,11 @@ class OtherClusterTest extends CatalogFixture {
         other.execute(prepareAdoption(procedure));
 
         assertThat(getListDirectory()).doesNotExist();
+    }
+
+    private void assertRefused(Write adoption, Path claimedDirectory) {
+        assertThatThrownBy(() -> other.execute(adoption))
+                .hasMessageContainingAll(claimedDirectory + ", which another cluster has claimed", "CREATE TABLE AS");
     }
 
     private void insertIntoClaimedDataDirectory() throws IOException {
@@ -342,17 +219,12 @@ class OtherClusterTest extends CatalogFixture {
     /** Drops {@code flat}, and commits {@code adoption} just before the owner deletes {@code file}. */
     private List<CommitResult> commitDuringDeletion(Write adoption, String file) {
         first.commit(first.prepareDrop("flat"), LEADER);
-        return commitDuringCollection(adoption, "deleteFiles", file);
-    }
-
-    /** Commits {@code adoption} just before the owner's collector first calls the storage's {@code method} for {@code file}. */
-    private List<CommitResult> commitDuringCollection(Write adoption, String method, String file) {
         List<CommitResult> results = new ArrayList<>();
         CommitFence commitOnce = pauseOnce(() -> results.add(other.commit(adoption, LEADER)));
 
         connectWith(
                         interceptStorage(call -> {
-                            if (call.startsWith(method) && call.contains(file)) {
+                            if (call.startsWith("deleteFiles") && call.contains(file)) {
                                 commitOnce.checkLeadership();
                             }
                         }),
