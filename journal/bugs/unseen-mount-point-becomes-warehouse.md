@@ -34,4 +34,6 @@
   configured ID refuse to work without them.
 - **The proof, checked again:** Take two machines with the same files, on one of which a script is run later. The command has the same inputs on both, and must succeed on the other.
   The check also lacks direct autofs maps and units outside `/etc/systemd/system`. No attempt was made for those: distributions ship units that stay unmounted, such as `tmp.mount`.
-  `MountTableTest.refusesAnUndeclaredMountPointThatHoldsAFile` is expected to fail.
+- **The operator states it:** The proof assumes that the command has no other input. It now needs `--mount` or `--no-mount`, and the checks of empty directories, of the mount
+  table and of an earlier release's node files are deleted with their tests (`CreateWarehouseCommandTest.refusesAnUndeclaredMountPointThatHoldsAFile`). The first `up` must work
+  without options, so its state directory is checked only under `--mount`; `LocalWarehousesTest.aFirstStartRefusesAStateDirectoryThatIsAnEmptyMountPoint` is expected to fail.

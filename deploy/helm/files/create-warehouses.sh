@@ -6,7 +6,8 @@ shopt -s nullglob
 catalogs=$(mktemp)
 cat /etc/bobbin/config/common.properties /etc/bobbin/warehouses/*.properties >"$catalogs"
 secrets=(/etc/bobbin/secret/*.properties)
-/opt/bobbin/bin/bobbin warehouse create --config "$catalogs" "${secrets[@]/#/--config=}"
+mapfile -t mounts < <(jq --raw-output '.[] | "--mount=" + .mountPath' <<<"$VOLUME_MOUNTS")
+/opt/bobbin/bin/bobbin warehouse create "${mounts[@]}" --config "$catalogs" "${secrets[@]/#/--config=}"
 for catalog in "${@:2}"; do
   jq --raw-input --null-input --arg catalog "$catalog" \
     '{data: {"\($catalog).properties": ([inputs | select(startswith("catalog.\($catalog).warehouse-id=")) + "\n"] | last // "")}}' "$catalogs" |

@@ -42,7 +42,7 @@ spec:
           {{- include "bobbin.container" $ | nindent 10 }}
           command: [bash, /etc/bobbin/config/create-warehouses.sh, namespaces/{{ $.Release.Namespace }}/configmaps/{{ $name }}]
           args: {{ toJson $catalogs }}
-          env: {{ toJson $.Values.env }}
+          env: {{ append $.Values.env (dict "name" "VOLUME_MOUNTS" "value" (toJson $.Values.volumeMounts)) | toJson }}
           resources:
             requests: {cpu: 100m}
             limits: {memory: 1Gi}

@@ -48,6 +48,7 @@ public final class ProcessCluster implements AutoCloseable {
     /** @param options those of {@code bobbin up}; the defaults are a free port and three small workers */
     public static ProcessCluster start(Path stateDirectory, String... options) throws IOException {
         List<String> arguments = new ArrayList<>(DEFAULT_OPTIONS);
+        arguments.add("--no-mount");
         arguments.addAll(List.of(options));
         return new ProcessCluster(LocalDeployment.start(stateDirectory, DeploymentOptions.parse(arguments)));
     }

@@ -301,6 +301,7 @@ final class LocalRun {
             Files.deleteIfExists(options.getHoldFile());
         }
         if (options.faults.damagesFiles(options.load)) {
+            upOptions.add("--no-mount");
             upOptions.addAll(FileDamage.createCatalogOptions(damagedWarehouse));
         }
         upOptions.addAll(options.deploymentOptions);

@@ -6,7 +6,7 @@ import dev.bobbin.cli.node.PropertyOptions;
 import dev.bobbin.cli.node.Role;
 import dev.bobbin.cli.support.CommandException;
 import dev.bobbin.cli.warehouse.CreateWarehouseCommand;
-import dev.bobbin.cli.warehouse.EmptyDirectoryOption;
+import dev.bobbin.cli.warehouse.MountOptions;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.gateway.config.GatewayConfig;
@@ -62,7 +62,7 @@ public final class GenerateConfigCommand implements Callable<Integer> {
     List<Path> catalogFiles = new ArrayList<>();
 
     @Mixin
-    EmptyDirectoryOption emptyDirectory = new EmptyDirectoryOption();
+    MountOptions mounts = new MountOptions();
 
     @Override
     public Integer call() throws IOException {
@@ -71,7 +71,7 @@ public final class GenerateConfigCommand implements Callable<Integer> {
                     "Invalid value %d for --port: expected 1 to %d".formatted(basePort, MAX_BASE_PORT));
         }
         Topology topology = HostList.parse(Files.readAllLines(hostsFile), basePort);
-        CreateWarehouseCommand.createWarehouses(PropertyOptions.ofFiles(catalogFiles), emptyDirectory.isAllowed());
+        CreateWarehouseCommand.createWarehouses(PropertyOptions.ofFiles(catalogFiles), mounts);
         for (NodeSpec node : topology.nodes()) {
             Map<String, String> properties =
                     topology.createProperties(node, dataRoot.resolve(node.role().toString()));

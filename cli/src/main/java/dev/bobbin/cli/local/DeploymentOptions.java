@@ -7,7 +7,7 @@ import dev.bobbin.cli.node.ProcessConfig;
 import dev.bobbin.cli.node.PropertyOptions;
 import dev.bobbin.cli.node.Role;
 import dev.bobbin.cli.support.CommandException;
-import dev.bobbin.cli.warehouse.EmptyDirectoryOption;
+import dev.bobbin.cli.warehouse.MountOptions;
 import dev.bobbin.connectors.files.FilesConnector;
 import dev.bobbin.connectors.iceberg.config.IcebergConfig;
 import dev.bobbin.core.config.ConfigKey;
@@ -104,7 +104,7 @@ public final class DeploymentOptions {
     boolean monitorAll;
 
     @Mixin
-    EmptyDirectoryOption emptyDirectory = new EmptyDirectoryOption();
+    MountOptions mounts = new MountOptions();
 
     @Mixin
     PropertyOptions properties = new PropertyOptions();

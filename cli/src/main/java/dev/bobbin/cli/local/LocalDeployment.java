@@ -77,7 +77,7 @@ public final class LocalDeployment {
                 throw new CommandException("Cannot listen on %s:%d: the port is in use; choose another with --port"
                         .formatted(bindAddress, options.port));
             }
-            LocalWarehouses.addWarehouseIds(namedDirectory, sharedProperties, options.emptyDirectory.isAllowed());
+            LocalWarehouses.addWarehouseIds(namedDirectory, sharedProperties, options.mounts);
             for (LocalNode node :
                     directory.findTopology().map(directory::listNodes).orElse(List.of())) {
                 if (Files.exists(node.getConfigurationFile())) {

@@ -4,6 +4,7 @@ import com.google.common.base.Joiner;
 import dev.bobbin.cli.node.ConfigurationFiles;
 import dev.bobbin.cli.node.PrivateDirectories;
 import dev.bobbin.cli.support.CommandException;
+import dev.bobbin.cli.warehouse.MountOptions;
 import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.config.Configuration;
@@ -11,7 +12,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,51 +23,43 @@ final class LocalWarehouses {
     private LocalWarehouses() {}
 
     /** Adds the ID of each warehouse for which {@code sharedProperties} has none. */
-    static void addWarehouseIds(
-            StateDirectory directory, Map<String, String> sharedProperties, boolean allowsEmptyDirectory)
+    static void addWarehouseIds(StateDirectory directory, Map<String, String> sharedProperties, MountOptions mounts)
             throws IOException {
         Path file = directory.root().resolve("warehouse-ids.properties");
         Map<String, String> idsByPath =
                 new HashMap<>(Files.exists(file) ? ConfigurationFiles.read(file).properties() : Map.of());
-        boolean isOwnDirectoryNew = Files.notExists(directory.getWarehouseDirectory());
+        Path ownDirectory = directory.getWarehouseDirectory();
+        boolean isOwnDirectoryNew = Files.notExists(ownDirectory);
         if (isOwnDirectoryNew) {
             // A directory that was deleted is no mount point.
-            idsByPath.keySet().removeIf(path -> Path.of(path).startsWith(directory.getWarehouseDirectory()));
+            idsByPath.keySet().removeIf(path -> Path.of(path).startsWith(ownDirectory));
         }
+        boolean isOwnDirectoryMounted =
+                isOwnDirectoryNew || Files.exists(ownDirectory.resolve(WarehouseIdentity.FILE_NAME));
         Set<String> rememberedKeys = new HashSet<>();
-        List<String> refusals = new ArrayList<>();
-        for (WarehouseIdentity warehouse : IcebergConnector.listWarehouses(Configuration.of(sharedProperties))) {
-            String paths = Joiner.on(File.pathSeparatorChar).join(warehouse.listIdFiles())
-                    + File.pathSeparatorChar
-                    + warehouse.catalog();
-            boolean isInOwnDirectory = warehouse.listIdFiles().stream()
-                    .allMatch(path -> path.startsWith(directory.getWarehouseDirectory()));
-            if (warehouse.listIdFiles().stream().anyMatch(path -> path.startsWith(directory.getWarehouseDirectory()))) {
-                PrivateDirectories.createDirectory(directory.getWarehouseDirectory());
+        List<WarehouseIdentity> warehouses = IcebergConnector.listWarehouses(Configuration.of(sharedProperties));
+        for (WarehouseIdentity warehouse : warehouses) {
+            // A restored backup may lack the ID, but is no empty mount point.
+            if (warehouse.configuredId() == null
+                    && idsByPath.containsKey(joinPaths(warehouse))
+                    && !warehouse.hasContent()) {
+                rememberedKeys.add(warehouse.keyName());
+            } else if (warehouse.configuredId() == null) {
+                mounts.checkWarehouse(warehouse, path -> isOwnDirectoryMounted && path.startsWith(ownDirectory));
+            }
+        }
+        for (WarehouseIdentity warehouse : warehouses) {
+            if (warehouse.listIdFiles().stream().anyMatch(path -> path.startsWith(ownDirectory))) {
+                PrivateDirectories.createDirectory(ownDirectory);
             }
             if (warehouse.configuredId() == null) {
-                boolean mayBeEmpty = allowsEmptyDirectory || (isInOwnDirectory && isOwnDirectoryNew);
-                // A restored backup may lack the ID, but is no empty mount point.
-                if (idsByPath.containsKey(paths) && !warehouse.hasContent()) {
-                    rememberedKeys.add(warehouse.keyName());
-                } else if (!mayBeEmpty && wasUsedByEarlierRelease(directory, warehouse) && !warehouse.hasContent()) {
-                    refusals.add(
-                            "Catalog '%s' existed before the upgrade, but its storage is empty. Mount it, or pass %s to start a new warehouse"
-                                    .formatted(warehouse.catalog(), WarehouseIdentity.EMPTY_DIRECTORY_OPTION));
-                    continue;
-                } else {
-                    if (!allowsEmptyDirectory) {
-                        warehouse.checkDeclaredMounts();
-                    }
-                    idsByPath.put(paths, warehouse.createWarehouse(mayBeEmpty));
+                if (!rememberedKeys.contains(warehouse.keyName())) {
+                    idsByPath.put(joinPaths(warehouse), warehouse.createWarehouse());
                 }
-                sharedProperties.put(warehouse.keyName(), idsByPath.get(paths));
+                sharedProperties.put(warehouse.keyName(), idsByPath.get(joinPaths(warehouse)));
             }
         }
         ConfigurationFiles.write(file, Configuration.of(idsByPath));
-        if (!refusals.isEmpty()) {
-            throw new CommandException(refusals.getFirst());
-        }
         for (WarehouseIdentity warehouse : IcebergConnector.listWarehouses(Configuration.of(sharedProperties))) {
             warehouse
                     .findMismatch()
@@ -80,18 +72,9 @@ final class LocalWarehouses {
         }
     }
 
-    /** Returns whether a node of the last start had this catalog without a warehouse ID. */
-    private static boolean wasUsedByEarlierRelease(StateDirectory directory, WarehouseIdentity warehouse)
-            throws IOException {
-        for (LocalNode node : directory.findTopology().map(directory::listNodes).orElse(List.of())) {
-            Map<String, String> properties = Files.exists(node.getConfigurationFile())
-                    ? node.readConfiguration().properties()
-                    : Map.of();
-            if (!properties.containsKey(warehouse.keyName())
-                    && properties.containsKey("catalog.%s.type".formatted(warehouse.catalog()))) {
-                return true;
-            }
-        }
-        return false;
+    private static String joinPaths(WarehouseIdentity warehouse) {
+        return Joiner.on(File.pathSeparatorChar).join(warehouse.listIdFiles())
+                + File.pathSeparatorChar
+                + warehouse.catalog();
     }
 }

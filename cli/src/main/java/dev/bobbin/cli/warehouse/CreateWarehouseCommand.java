@@ -25,18 +25,18 @@ public final class CreateWarehouseCommand implements Callable<Integer> {
     PropertyOptions properties = new PropertyOptions();
 
     @Mixin
-    EmptyDirectoryOption emptyDirectory = new EmptyDirectoryOption();
+    MountOptions mounts = new MountOptions();
 
     @Override
     public Integer call() throws IOException {
-        if (createWarehouses(properties, emptyDirectory.isAllowed()) == 0) {
+        if (createWarehouses(properties, mounts) == 0) {
             System.out.println("No catalog of the configuration needs a warehouse ID.");
         }
         return ExitCode.OK;
     }
 
     /** Returns the number of warehouses. A configured ID is never stored again, since the directory may be an empty mount point. */
-    public static int createWarehouses(PropertyOptions properties, boolean allowsEmptyDirectory) throws IOException {
+    public static int createWarehouses(PropertyOptions properties, MountOptions mounts) throws IOException {
         List<WarehouseIdentity> warehouses = IcebergConnector.listWarehouses(properties.load());
         for (WarehouseIdentity warehouse : warehouses) {
             warehouse.findMismatch().ifPresent(mismatch -> {
@@ -44,13 +44,16 @@ public final class CreateWarehouseCommand implements Callable<Integer> {
                         "%s is set, but %s. Mount the warehouse, check that no later mount hides it, or remove that key to create a new one"
                                 .formatted(warehouse.keyName(), mismatch));
             });
+            if (warehouse.configuredId() == null) {
+                mounts.checkWarehouse(warehouse, _ -> false);
+            }
         }
         for (WarehouseIdentity warehouse : warehouses) {
             if (warehouse.configuredId() != null) {
                 System.out.printf("Catalog %s has its warehouse already.%n", warehouse.catalog());
                 continue;
             }
-            String property = warehouse.keyName() + "=" + warehouse.createWarehouse(allowsEmptyDirectory);
+            String property = warehouse.keyName() + "=" + warehouse.createWarehouse();
             Optional<Path> file = properties
                     .findFile(CatalogConfig.forCatalog(CatalogConfig.TYPE, warehouse.catalog())
                             .name())

@@ -46,7 +46,8 @@ class LocalClaimsTest {
         uri = "jdbc:sqlite:file:" + root.resolve("production");
         properties.put("catalog.lake.uri", uri + "?password=old");
         properties.put("catalog.lake.location", warehouse.toString());
-        LocalWarehouses.addWarehouseIds(new StateDirectory(root), properties, true);
+        LocalWarehouses.addWarehouseIds(
+                new StateDirectory(root), properties, DeploymentOptions.parse(List.of("--no-mount")).mounts);
         startDeployment();
         assertThat(hasClaim()).isTrue();
     }
@@ -169,7 +170,8 @@ class LocalClaimsTest {
         properties.put(
                 "catalog.%s.location".formatted(name),
                 Files.createDirectory(root.resolve(name)).toString());
-        LocalWarehouses.addWarehouseIds(new StateDirectory(root), properties, true);
+        LocalWarehouses.addWarehouseIds(
+                new StateDirectory(root), properties, DeploymentOptions.parse(List.of("--no-mount")).mounts);
     }
 
     @Test

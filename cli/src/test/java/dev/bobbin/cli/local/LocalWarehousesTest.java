@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.cli.node.ConfigurationFiles;
+import dev.bobbin.cli.warehouse.MountOptions;
 import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.http.Json;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,12 +63,15 @@ class LocalWarehousesTest {
                 "jdbc:sqlite:" + root.resolve("catalog.db"),
                 "catalog.lake.location",
                 location.toString());
-        LocalWarehouses.addWarehouseIds(new StateDirectory(root), new HashMap<>(properties), true);
+        LocalWarehouses.addWarehouseIds(
+                new StateDirectory(root),
+                new HashMap<>(properties),
+                DeploymentOptions.parse(List.of("--no-mount")).mounts);
         Files.move(location, root.resolve("unmounted"));
         Files.createFile(Files.createDirectory(location).resolve("NOT_MOUNTED"));
 
-        assertThatThrownBy(() ->
-                        LocalWarehouses.addWarehouseIds(new StateDirectory(root), new HashMap<>(properties), false))
+        assertThatThrownBy(() -> LocalWarehouses.addWarehouseIds(
+                        new StateDirectory(root), new HashMap<>(properties), new MountOptions()))
                 .hasMessageContaining("had a warehouse at an earlier start");
     }
 
@@ -75,16 +81,16 @@ class LocalWarehousesTest {
                 Map.of("catalog.lake.type", "iceberg", "catalog.lake.location", mountPoint.toString());
         writeEarlierNode(properties);
 
-        assertThatThrownBy(() ->
-                        LocalWarehouses.addWarehouseIds(new StateDirectory(root), new HashMap<>(properties), false))
-                .hasMessageContaining("existed before the upgrade");
+        assertThatThrownBy(() -> LocalWarehouses.addWarehouseIds(
+                        new StateDirectory(root), new HashMap<>(properties), new MountOptions()))
+                .hasMessageContaining("has no warehouse in");
         assertThat(mountPoint).isEmptyDirectory();
 
         String id = IcebergConnector.listWarehouses(Configuration.of(properties))
                 .getFirst()
-                .createWarehouse(true);
+                .createWarehouse();
         Map<String, String> completed = new HashMap<>(properties);
-        LocalWarehouses.addWarehouseIds(new StateDirectory(root), completed, false);
+        LocalWarehouses.addWarehouseIds(new StateDirectory(root), completed, new MountOptions());
         assertThat(completed).containsEntry("catalog.lake.warehouse-id", id);
     }
 
@@ -93,11 +99,11 @@ class LocalWarehousesTest {
         Path warehouse = Files.createSymbolicLink(root.resolve("warehouse"), mountPoint);
         writeEarlierNode(new DeploymentOptions().createSharedProperties(warehouse));
 
-        assertThatThrownBy(this::getWarehouseId).hasMessageContaining("existed before the upgrade");
+        assertThatThrownBy(this::getWarehouseId).hasMessageContaining("has no warehouse in");
 
         Files.delete(warehouse);
         Files.createDirectory(warehouse);
-        assertThatThrownBy(this::getWarehouseId).hasMessageContaining("existed before the upgrade");
+        assertThatThrownBy(this::getWarehouseId).hasMessageContaining("has no warehouse in");
 
         Files.delete(warehouse);
         assertThat(getWarehouseId()).isNotNull();
@@ -111,11 +117,13 @@ class LocalWarehousesTest {
         Map<String, String> properties =
                 new HashMap<>(Map.of("catalog.lake.type", "iceberg", "catalog.lake.location", location.toString()));
 
-        assertThatThrownBy(() -> LocalWarehouses.addWarehouseIds(new StateDirectory(root), properties, false))
-                .hasMessageContainingAll(mountPoint + " is an empty directory", "--allow-empty-directory");
+        assertThatThrownBy(
+                        () -> LocalWarehouses.addWarehouseIds(new StateDirectory(root), properties, new MountOptions()))
+                .hasMessageContainingAll("has no warehouse in " + location, "--mount", "--no-mount");
         assertThat(mountPoint).isEmptyDirectory();
 
-        LocalWarehouses.addWarehouseIds(new StateDirectory(root), properties, true);
+        LocalWarehouses.addWarehouseIds(
+                new StateDirectory(root), properties, DeploymentOptions.parse(List.of("--no-mount")).mounts);
         assertThat(location.resolve(WarehouseIdentity.FILE_NAME)).exists();
     }
 
@@ -123,8 +131,24 @@ class LocalWarehousesTest {
     void aFirstStartRefusesADefaultWarehouseThatItDidNotCreate() throws IOException {
         Path mountPoint = Files.createDirectory(root.resolve("warehouse"));
 
-        assertThatThrownBy(this::getWarehouseId).hasMessageContaining("is an empty directory");
+        assertThatThrownBy(this::getWarehouseId).hasMessageContaining("has no warehouse in");
         assertThat(mountPoint).isEmptyDirectory();
+    }
+
+    @Test
+    @ExpectedFailure("unseen-mount-point-becomes-warehouse")
+    void aFirstStartRefusesAStateDirectoryThatIsAnEmptyMountPoint() {
+        assertThatThrownBy(this::getWarehouseId).hasMessageContaining("has no warehouse in");
+    }
+
+    @Test
+    void aNamedMountAlsoCoversTheDefaultWarehouse() {
+        DeploymentOptions options = DeploymentOptions.parse(List.of("--mount=" + root));
+        Map<String, String> properties = options.createSharedProperties(root.resolve("warehouse"));
+
+        assertThatThrownBy(() -> LocalWarehouses.addWarehouseIds(new StateDirectory(root), properties, options.mounts))
+                .hasMessageContaining("no other file system is mounted");
+        assertThat(root).isEmptyDirectory();
     }
 
     private void writeEarlierNode(Map<String, String> properties) throws IOException {
@@ -139,7 +163,7 @@ class LocalWarehousesTest {
         StateDirectory directory = new StateDirectory(root);
         Map<String, String> properties =
                 new DeploymentOptions().createSharedProperties(directory.getWarehouseDirectory());
-        LocalWarehouses.addWarehouseIds(directory, properties, false);
+        LocalWarehouses.addWarehouseIds(directory, properties, new MountOptions());
         return properties.get("catalog.iceberg.warehouse-id");
     }
 }

@@ -12,9 +12,13 @@ import dev.bobbin.spi.registry.CatalogLoader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,14 +59,35 @@ class CreateWarehouseCommandTest {
     }
 
     @Test
-    void anEmptyDirectoryNeedsTheOption() throws IOException {
-        Files.createDirectory(warehouse);
+    void refusesAnUndeclaredMountPointThatHoldsAFile() throws IOException {
+        Files.createFile(Files.createDirectory(warehouse).resolve("NOT_MOUNTED"));
 
-        assertThat(createWarehouse()).isNotZero();
-        assertThat(warehouse).isEmptyDirectory();
-        assertThat(Main.createCommandLine()
-                        .execute("warehouse", "create", "--allow-empty-directory", "--config=" + configurationFile))
-                .isZero();
+        assertThat(createWarehouseWith()).isOne();
+        assertThat(createWarehouseWith("--mount=" + warehouse)).isOne();
+        assertThat(createWarehouseWith("--mount=" + root, "--no-mount")).isOne();
+        assertThat(createWarehouseWith("--mount=/")).isOne();
+        assertThat(createWarehouseWith("--mount=/proc")).isOne();
+        assertThat(warehouse).isDirectoryNotContaining(file -> !file.endsWith("NOT_MOUNTED"));
+        assertThat(createWarehouseWith("--allow-empty-directory")).isZero();
+    }
+
+    @Test
+    void createsAWarehouseOnTheNamedMount(@TempDir(factory = SharedMemoryFactory.class) Path mounted)
+            throws IOException {
+        Files.createSymbolicLink(warehouse, mounted);
+
+        assertThat(createWarehouseWith("--mount=/dev/shm")).isZero();
+        assertThat(mounted.resolve(WarehouseIdentity.FILE_NAME)).exists();
+    }
+
+    @Test
+    void anExistingWarehouseNeedsNoOption() throws IOException {
+        String content = Files.readString(configurationFile);
+        assertThat(createWarehouse()).isZero();
+        Files.writeString(configurationFile, content);
+        Files.delete(warehouse.resolve(WarehouseIdentity.FILE_NAME));
+
+        assertThat(createWarehouseWith()).isZero();
     }
 
     @Test
@@ -92,6 +117,20 @@ class CreateWarehouseCommandTest {
     }
 
     private int createWarehouse() {
-        return Main.createCommandLine().execute("warehouse", "create", "--config=" + configurationFile);
+        return createWarehouseWith("--no-mount");
+    }
+
+    private int createWarehouseWith(String... options) {
+        return Main.createCommandLine()
+                .execute(Stream.concat(
+                                Stream.of("warehouse", "create", "--config=" + configurationFile), Stream.of(options))
+                        .toArray(String[]::new));
+    }
+
+    static final class SharedMemoryFactory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context) throws IOException {
+            return Files.createTempDirectory(Path.of("/dev/shm"), "bobbin");
+        }
     }
 }

@@ -129,7 +129,7 @@ public record Lakehouse(WritableIcebergCatalog catalog) {
     /** Adds the ID to {@code properties}, if the catalog needs one. */
     public static void createWarehouse(Map<String, String> properties) throws IOException {
         for (WarehouseIdentity warehouse : IcebergConnector.listWarehouses(toConfiguration(properties))) {
-            properties.put("warehouse-id", warehouse.createWarehouse(true));
+            properties.put("warehouse-id", warehouse.createWarehouse());
         }
     }
 

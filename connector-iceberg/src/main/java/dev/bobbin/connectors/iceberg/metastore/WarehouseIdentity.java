@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,6 @@ public record WarehouseIdentity(
         @Nullable Path database,
         boolean hasLog) {
     public static final String FILE_NAME = ".bobbin-warehouse-id";
-    public static final String EMPTY_DIRECTORY_OPTION = "--allow-empty-directory";
 
     /** Returns the files that hold the ID. A catalog without local storage has none. */
     public List<Path> listIdFiles() {
@@ -53,23 +51,10 @@ public record WarehouseIdentity(
         return files;
     }
 
-    /**
-     * Returns the ID that the storage has, after creating what is missing. It changes no existing file.
-     *
-     * @param allowsEmptyDirectory whether the caller knows that no mount is missing
-     */
-    public String createWarehouse(boolean allowsEmptyDirectory) throws IOException {
-        List<Path> directories = listIdFiles().stream()
-                .map(file -> requireNonNull(file.getParent()))
-                .toList();
-        if (!allowsEmptyDirectory) {
-            checkDeclaredMounts();
-            for (Path path : directories) {
-                checkNoMountIsMissing(path);
-            }
-        }
-        for (Path path : directories) {
-            createDirectories(path);
+    /** Returns the ID that the storage has, after creating what is missing. It changes no existing file. The caller has checked the mounts. */
+    public String createWarehouse() throws IOException {
+        for (Path file : listIdFiles()) {
+            createDirectories(requireNonNull(file.getParent()));
         }
         String id = listIdFiles().stream()
                 .flatMap(file -> readId(file).stream())
@@ -94,36 +79,6 @@ public record WarehouseIdentity(
             });
         }
         return id;
-    }
-
-    /** Throws if the machine declares a missing mount at or above a directory that has no ID yet. */
-    public void checkDeclaredMounts() throws IOException {
-        for (Path file : listIdFiles()) {
-            Optional<Path> mountPoint =
-                    Files.exists(file) ? Optional.empty() : MountTable.SYSTEM.findMissingMount(file);
-            if (mountPoint.isPresent()) {
-                throw new ConfigurationException(
-                        "Catalog '%s' gets no warehouse, because /etc/fstab, a mount unit or autofs declares %s, on which nothing is mounted, and a later mount would hide the tables. Mount it, or pass %s if it stays unmounted"
-                                .formatted(catalog, mountPoint.get(), EMPTY_DIRECTORY_OPTION));
-            }
-        }
-    }
-
-    private void checkNoMountIsMissing(Path path) throws IOException {
-        if (Files.notExists(path)) {
-            checkNoMountIsMissing(requireNonNull(path.getParent()));
-            return;
-        }
-        try (Stream<Path> entries = Files.list(path)) {
-            // The root of a mounted file system has another device than its parent.
-            if (entries.findAny().isEmpty()
-                    && Files.getAttribute(path, "unix:dev")
-                            .equals(Files.getAttribute(path.resolve(".."), "unix:dev"))) {
-                throw new ConfigurationException(
-                        "Catalog '%s' gets no warehouse, because %s is an empty directory with nothing mounted on it, and a later mount would hide the tables. Mount it, or pass %s if it is no mount point"
-                                .formatted(catalog, path, EMPTY_DIRECTORY_OPTION));
-            }
-        }
     }
 
     /** Unlike {@link Files#createDirectories}, it makes each new entry durable. */
