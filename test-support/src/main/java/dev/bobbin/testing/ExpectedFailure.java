@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks the test of a known issue of the README. The test asserts the correct behavior, and must end with an
+ * Marks the test of a known issue of the manual. The test asserts the correct behavior, and must end with an
  * {@link AssertionError}. It fails the build if it passes or throws anything else.
  */
 @Target(ElementType.METHOD)
