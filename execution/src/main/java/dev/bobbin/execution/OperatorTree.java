@@ -15,7 +15,8 @@ import dev.bobbin.execution.operator.RecodeOperator;
 import dev.bobbin.execution.operator.Sources;
 import dev.bobbin.execution.operator.TableWriteOperator;
 import dev.bobbin.execution.operator.UnnestOperator;
-import dev.bobbin.execution.partition.HashFilteredRead;
+import dev.bobbin.execution.partition.BucketRunner;
+import dev.bobbin.execution.partition.BucketedPlan;
 import dev.bobbin.execution.shared.SharedInputs;
 import dev.bobbin.execution.sort.ExternalSorter;
 import dev.bobbin.execution.sort.RowOrder;
@@ -57,9 +58,12 @@ import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.ScanProgressListener;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -78,7 +82,15 @@ final class OperatorTree {
     private final SharedInputs sharedInputs;
     private final int hashPartitionCount;
     private final LongConsumer scannedRowListener;
-    private final List<MeasuredSource> operators = new ArrayList<>();
+    private final Map<Integer, OperatorMeter> metersByNodeIndex;
+
+    /** In the tree of a {@link BucketedPlan}, the current group's rows of each exchange read, by input ID. It is empty in any other tree. */
+    private final Map<Integer, BatchSource> groupInputs = new HashMap<>();
+
+    // By node index, the operators that such a tree keeps from group to group.
+    private final Map<Integer, Aggregations> aggregations = new HashMap<>();
+    private final Map<Integer, HashJoin> joins = new HashMap<>();
+    private final Map<Integer, WindowOperator> windows = new HashMap<>();
 
     OperatorTree(
             TaskInputs inputs,
@@ -91,6 +103,16 @@ final class OperatorTree {
         this.sharedInputs = sharedInputs;
         this.hashPartitionCount = hashPartitionCount;
         this.scannedRowListener = scannedRowListener;
+        metersByNodeIndex = new TreeMap<>();
+    }
+
+    private OperatorTree(OperatorTree parent) {
+        inputs = parent.inputs;
+        task = parent.task;
+        sharedInputs = parent.sharedInputs;
+        hashPartitionCount = parent.hashPartitionCount;
+        scannedRowListener = parent.scannedRowListener;
+        metersByNodeIndex = parent.metersByNodeIndex;
     }
 
     BatchSource openRoot(PlanNode root) {
@@ -98,16 +120,41 @@ final class OperatorTree {
     }
 
     List<OperatorStatistics> getStatistics() {
-        return operators.stream()
-                .map(MeasuredSource::getStatistics)
-                .sorted(Comparator.comparingInt(OperatorStatistics::nodeIndex))
+        return metersByNodeIndex.values().stream()
+                .map(OperatorMeter::getStatistics)
                 .toList();
     }
 
     private BatchSource open(PlanNode node, int nodeIndex, Demand demand) {
-        OperatorContext context = new OperatorContext(task);
+        OperatorMeter meter = getMeter(nodeIndex);
+        OperatorContext context = meter.getContext();
+        Optional<BucketedPlan> bucketed =
+                groupInputs.isEmpty() ? BucketedPlan.find(node, inputs.slices()) : Optional.empty();
+        BatchSource source = bucketed.isEmpty()
+                ? openOperator(node, nodeIndex, demand, context)
+                : BucketRunner.open(
+                        bucketed.get(),
+                        root -> new OperatorTree(this).toGroupOperators(root, nodeIndex, demand, context),
+                        context);
+        return meter.measureSource(resizeBatches(source, node, demand));
+    }
+
+    private BucketRunner.GroupOperators toGroupOperators(
+            PlanNode root, int nodeIndex, Demand demand, OperatorContext context) {
+        return rows -> {
+            groupInputs.putAll(rows);
+            return openOperator(root, nodeIndex, demand, context);
+        };
+    }
+
+    /** Another tree keeps no operator, so that the memory of one that has ended can be collected. */
+    private <T> T getOrCreate(Map<Integer, T> operators, int nodeIndex, Supplier<T> factory) {
+        return groupInputs.isEmpty() ? factory.get() : operators.computeIfAbsent(nodeIndex, _ -> factory.get());
+    }
+
+    private BatchSource openOperator(PlanNode node, int nodeIndex, Demand demand, OperatorContext context) {
         int inputIndex = nodeIndex + 1;
-        BatchSource source = switch (node) {
+        return switch (node) {
             case TableScan scan -> openScan(scan, List.of());
             case RuntimeFilter filter
             when filter.inverted() -> openInvertedFilter(filter, open(filter.input(), inputIndex, demand));
@@ -126,8 +173,8 @@ final class OperatorTree {
                 new LimitOperator(open(limit.input(), inputIndex, Demand.FIRST_ROWS), limit.offset(), limit.count());
             case Unnest unnest -> new UnnestOperator(unnest, open(unnest.input(), inputIndex, demand));
             case Aggregate aggregate ->
-                Aggregations.open(
-                        aggregate, open(aggregate.input(), inputIndex, Demand.ALL_ROWS), hashPartitionCount, context);
+                getOrCreate(aggregations, nodeIndex, () -> new Aggregations(aggregate, hashPartitionCount, context))
+                        .open(open(aggregate.input(), inputIndex, Demand.ALL_ROWS));
             case Sort sort ->
                 ExternalSorter.sort(
                         open(sort.input(), inputIndex, Demand.ALL_ROWS),
@@ -135,7 +182,8 @@ final class OperatorTree {
                         Objects.requireNonNullElse(sort.limit(), Long.MAX_VALUE),
                         context);
             case Window window ->
-                WindowOperator.open(window, open(window.input(), inputIndex, Demand.ALL_ROWS), context);
+                getOrCreate(windows, nodeIndex, () -> new WindowOperator(window, context))
+                        .open(open(window.input(), inputIndex, Demand.ALL_ROWS));
             case RangeSummaries summaries ->
                 openRanges(summaries.window(), ranges -> RangeSummarizer.open(summaries, ranges, context));
             case BloomFilterWords words ->
@@ -151,12 +199,11 @@ final class OperatorTree {
             case TableWrite write ->
                 TableWriteOperator.open(write, open(write.input(), inputIndex, Demand.ALL_ROWS), context);
         };
-        return measureOperator(nodeIndex, context, resizeBatches(source, node, demand));
     }
 
-    private BatchSource measureOperator(int nodeIndex, OperatorContext context, BatchSource source) {
-        operators.add(new MeasuredSource(nodeIndex, context, source));
-        return operators.getLast();
+    private OperatorMeter getMeter(int nodeIndex) {
+        return metersByNodeIndex.computeIfAbsent(
+                nodeIndex, _ -> new OperatorMeter(nodeIndex, new OperatorContext(task)));
     }
 
     private static int countNodes(PlanNode root) {
@@ -204,10 +251,10 @@ final class OperatorTree {
         if (slice == null) {
             return Sources.empty();
         }
-        Function<ExchangeRead, BatchSource> opener =
-                decoded -> task.getEnvironment().openExchange(decoded, slice);
-        ExchangeSlice.HashFilter filter = slice.filter();
-        return Sources.defer(() -> filter == null ? opener.apply(read) : HashFilteredRead.open(read, filter, opener));
+        BatchSource groupRows = groupInputs.get(read.inputId());
+        return groupRows != null
+                ? groupRows
+                : Sources.defer(() -> task.getEnvironment().openExchange(read, slice));
     }
 
     private BatchSource openRangeWindow(RangeWindow node, OperatorContext context) {
@@ -268,7 +315,7 @@ final class OperatorTree {
         if (below instanceof TableScan scan) {
             BatchSource source = openScan(scan, chain);
             for (int offset = chain.size(); offset > 0; offset--) {
-                source = measureOperator(nodeIndex + offset, new OperatorContext(task), source);
+                source = getMeter(nodeIndex + offset).measureSource(source);
             }
             return source;
         }
@@ -309,7 +356,7 @@ final class OperatorTree {
             return HashJoin.openShared(
                     join, probe, () -> sharedInputs.get(read.sharedInputId()).getBuildSide(task), task);
         }
-        return HashJoin.open(
-                join, probe, open(join.right(), probeIndex + countNodes(join.left()), Demand.ALL_ROWS), context);
+        return getOrCreate(joins, probeIndex - 1, () -> new HashJoin(join, context))
+                .open(probe, open(join.right(), probeIndex + countNodes(join.left()), Demand.ALL_ROWS));
     }
 }

@@ -2,6 +2,7 @@ package dev.bobbin.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.core.codec.BlockSource;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
@@ -186,6 +187,11 @@ final class TestStage {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
+        }
+
+        @Override
+        public BlockSource openBlocks(ExchangeRead read, ExchangeSlice slice) {
+            throw new UnsupportedOperationException("The inputs are not encoded, so a slice cannot have buckets");
         }
 
         @Override

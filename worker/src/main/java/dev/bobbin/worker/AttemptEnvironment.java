@@ -1,10 +1,10 @@
 package dev.bobbin.worker;
 
+import dev.bobbin.core.codec.BlockSource;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.execution.task.SpillSpace;
 import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
@@ -75,7 +75,7 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
     }
 
     @Override
-    public BatchSource openExchange(ExchangeRead read, ExchangeSlice slice) {
+    public BlockSource openBlocks(ExchangeRead read, ExchangeSlice slice) {
         boolean countsAsProgress =
                 inputs.splits().isEmpty() && slice.equals(inputs.slices().get(read.inputId()));
         return new ExchangeSource(read, exchangeInputs.openSlice(read, slice), this, fraction -> {

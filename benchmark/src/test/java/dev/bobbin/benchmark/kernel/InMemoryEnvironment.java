@@ -1,5 +1,6 @@
 package dev.bobbin.benchmark.kernel;
 
+import dev.bobbin.core.codec.BlockSource;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
@@ -60,6 +61,11 @@ final class InMemoryEnvironment implements TaskEnvironment {
         return () -> {
             throw new IllegalStateException("A kernel benchmark must not spill");
         };
+    }
+
+    @Override
+    public BlockSource openBlocks(ExchangeRead read, ExchangeSlice slice) {
+        throw new UnsupportedOperationException("The inputs are not encoded, so a slice cannot have buckets");
     }
 
     @Override

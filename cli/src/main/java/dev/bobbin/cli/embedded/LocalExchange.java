@@ -102,7 +102,7 @@ final class LocalExchange implements SavedStages {
         return sizes;
     }
 
-    BatchSource open(ExchangeRead read, ExchangeSlice slice) {
+    BlockSource open(ExchangeRead read, ExchangeSlice slice) {
         List<IndexedBlock> selected = Objects.requireNonNull(indexes.get(read.stageId()))
                 .subMap(slice.partitionStart(), slice.partitionEnd())
                 .values()
@@ -121,7 +121,6 @@ final class LocalExchange implements SavedStages {
         Iterator<ByteBuffer> blocks = selected.stream()
                 .map(indexed -> FrameRange.select(
                                 indexed.block().data(),
-                                read.savedTypes().size(),
                                 slice.getStartOffset(indexed.block().partition()) - indexed.offset(),
                                 slice.getEndOffset(indexed.block().partition()) - indexed.offset())
                         .frames())

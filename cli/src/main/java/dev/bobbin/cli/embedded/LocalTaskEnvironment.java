@@ -2,9 +2,9 @@ package dev.bobbin.cli.embedded;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.bobbin.core.codec.BlockSource;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.execution.task.SpillSpace;
 import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
@@ -76,7 +76,7 @@ final class LocalTaskEnvironment implements TaskEnvironment, AutoCloseable {
     }
 
     @Override
-    public BatchSource openExchange(ExchangeRead read, ExchangeSlice slice) {
+    public BlockSource openBlocks(ExchangeRead read, ExchangeSlice slice) {
         return exchange.open(read, slice);
     }
 

@@ -109,7 +109,8 @@ class StagePlanningTest {
         assertThat(result.stages().stream()
                         .flatMap(profile -> profile.stage().tasks().stream())
                         .flatMap(task -> task.slices().values().stream())
-                        .filter(slice -> slice.filter() != null)
+                        .filter(slice ->
+                                slice.buckets() != null && slice.buckets().fraction() < 1)
                         .count())
                 .isPositive();
         assertThat(result.rows()).isEqualTo(execute(sql, "tiny", Map.of()).rows());

@@ -8,6 +8,7 @@ import dev.bobbin.core.vector.Vector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,15 +19,20 @@ public final class BatchDecoder {
     private final List<FrameColumn> decodedColumns;
 
     public BatchDecoder(List<Type> types) {
-        this(types, IntStream.range(0, types.size()).boxed().toList());
+        this(types, IntStream.range(0, types.size()).boxed().toList(), Map.of());
     }
 
-    /** Creates a decoder that returns {@code outputColumns}, which are indexes into the encoded {@code types}. */
-    public BatchDecoder(List<Type> types, List<Integer> outputColumns) {
+    /**
+     * Creates a decoder that returns {@code outputColumns}, which are indexes into the encoded {@code types}.
+     *
+     * @param textCodes by encoded column, the code that it has in all frames, and that is returned in place of its text
+     */
+    public BatchDecoder(List<Type> types, List<Integer> outputColumns, Map<Integer, TextCode> textCodes) {
         this.outputColumns = outputColumns;
         columns = new FrameColumn[types.size()];
         IntegerDecoder integers = new IntegerDecoder();
-        outputColumns.forEach(column -> columns[column] = new FrameColumn(types.get(column), integers));
+        outputColumns.forEach(
+                column -> columns[column] = new FrameColumn(types.get(column), textCodes.get(column), integers));
         decodedColumns = outputColumns.stream()
                 .distinct()
                 .map(column -> requireNonNull(columns[column]))
@@ -40,22 +46,24 @@ public final class BatchDecoder {
         private final TransformDecoder transformDecoder;
         private final ColumnBuffer merged;
         private boolean transformed;
+        private int bucket;
         private @Nullable Vector values;
 
-        FrameColumn(Type type, IntegerDecoder integers) {
+        FrameColumn(Type type, @Nullable TextCode code, IntegerDecoder integers) {
             plainDecoder = new ColumnDecoder(type, integers);
-            transformDecoder = new TransformDecoder(type.getRepresentation(), integers);
-            merged = new ColumnBuffer(type);
+            transformDecoder = new TransformDecoder(type.getRepresentation(), code != null, integers);
+            merged = new ColumnBuffer(code == null ? type : code.getType());
         }
 
         void decode(int rowCount) {
             transformDecoder.flush(merged);
-            values = transformed ? transformDecoder.read(cursor, rowCount) : plainDecoder.read(cursor, rowCount);
+            values =
+                    transformed ? transformDecoder.read(cursor, rowCount, bucket) : plainDecoder.read(cursor, rowCount);
         }
 
         void merge(int rowCount) {
             if (transformed) {
-                transformDecoder.append(cursor, rowCount, merged);
+                transformDecoder.append(cursor, rowCount, bucket, merged);
             } else {
                 decode(rowCount);
                 mergeDecoded();
@@ -74,23 +82,6 @@ public final class BatchDecoder {
             column.decode(rowCount);
         }
         return createBatch(rowCount);
-    }
-
-    static int peekRowCount(ByteBuffer block) {
-        int start = block.position();
-        int rowCount = readCount(block);
-        block.position(start);
-        return rowCount;
-    }
-
-    /** Moves the position of {@code block} past a frame of {@code columnCount} columns, and returns its row count. */
-    static int skipFrame(ByteBuffer block, int columnCount) {
-        int rowCount = readCount(block);
-        for (int column = 0; column < columnCount; column++) {
-            int header = readCount(block);
-            block.position(block.position() + (header < 0 ? ~header : header));
-        }
-        return rowCount;
     }
 
     /** Starts a batch of several frames. */
@@ -123,44 +114,36 @@ public final class BatchDecoder {
     /** Returns the merged frames, which are valid until the next {@link #startMerge}. */
     Batch finishMerge(int rowCount) {
         for (FrameColumn column : decodedColumns) {
-            column.transformDecoder.flush(column.merged);
-            column.values = column.merged.build();
+            if (column.transformDecoder.getPendingRowCount() == rowCount) {
+                column.values = column.transformDecoder.restorePending();
+            } else {
+                column.transformDecoder.flush(column.merged);
+                column.values = column.merged.build();
+            }
         }
         return createBatch(rowCount);
     }
 
     /** Returns the frame's row count. */
     private int loadFrame(ByteBuffer block) {
-        int rowCount = readCount(block);
+        FrameHeader frame = FrameHeader.read(block);
         for (FrameColumn column : columns) {
-            int header = readCount(block);
+            int header = FrameHeader.readInt(block);
             int length = header < 0 ? ~header : header;
             if (column == null) {
                 block.position(block.position() + length);
             } else {
                 column.cursor.load(block, length);
                 column.transformed = header < 0;
+                column.bucket = frame.bucket();
             }
         }
-        return rowCount;
+        return frame.rowCount();
     }
 
     private Batch createBatch(int rowCount) {
         Vector[] output = new Vector[outputColumns.size()];
         Arrays.setAll(output, i -> requireNonNull(requireNonNull(columns[outputColumns.get(i)]).values));
         return new Batch(rowCount, output);
-    }
-
-    /** Reads a 32-bit value of {@link ByteSink#writeVariableLong}. */
-    private static int readCount(ByteBuffer block) {
-        int zigzag = 0;
-        byte next;
-        int shift = 0;
-        do {
-            next = block.get();
-            zigzag |= (next & 0x7F) << shift;
-            shift += 7;
-        } while (next < 0);
-        return (zigzag >>> 1) ^ -(zigzag & 1);
     }
 }

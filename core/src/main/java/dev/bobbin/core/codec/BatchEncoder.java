@@ -4,7 +4,7 @@ import dev.bobbin.core.vector.Batch;
 import java.util.stream.IntStream;
 
 /**
- * Encodes batches as frames: the row count, then each column's length and bytes. A block is any number of frames. Each
+ * Encodes batches as frames: a {@link FrameHeader}, then each column's length and bytes. A block is any number of frames. Each
  * column takes the {@link IntegerForm} or {@link TextForm} that suits it (journal/row-path.md). The length of a
  * column with a {@link ColumnTransform} is stored with its bits inverted.
  */
@@ -13,6 +13,7 @@ public final class BatchEncoder {
     private final ColumnEncoder[] columns;
     private final int[] latestSizes;
     private final ByteSink columnBytes = new ByteSink();
+    private final ByteSink frameBytes = new ByteSink();
 
     public BatchEncoder(int columnCount) {
         this(BatchTransform.createIdentity(columnCount));
@@ -33,14 +34,14 @@ public final class BatchEncoder {
         encode(batch, 0, batch.rowCount(), 0, sink);
     }
 
-    /** Appends a frame of {@code count} rows from {@code offset}, which belong to {@code partition}. */
-    void encode(Batch batch, int offset, int count, int partition, ByteSink sink) {
-        sink.writeVariableLong(count);
+    /** Appends a frame of {@code count} rows from {@code offset}, which belong to {@code bucket}. */
+    void encode(Batch batch, int offset, int count, int bucket, ByteSink sink) {
+        frameBytes.reset();
         for (int column = 0; column < transform.getColumnCount(); column++) {
             columnBytes.reset();
             ColumnTransform columnTransform = transform.getTransform(column);
             if (columnTransform != null) {
-                TransformDecoder.writeHeader(columnTransform, partition, columnBytes);
+                TransformDecoder.writeHeader(columnTransform, columnBytes);
             }
             for (int stored = transform.getStoredStart(column);
                     stored < transform.getStoredStart(column + 1);
@@ -49,9 +50,11 @@ public final class BatchEncoder {
                 columns[stored].write(batch.getColumn(stored), offset, count, columnBytes);
                 latestSizes[stored] = columnBytes.size() - start;
             }
-            sink.writeVariableLong(columnTransform == null ? columnBytes.size() : ~columnBytes.size());
-            sink.writeAll(columnBytes);
+            frameBytes.writeVariableLong(columnTransform == null ? columnBytes.size() : ~columnBytes.size());
+            frameBytes.writeAll(columnBytes);
         }
+        new FrameHeader(count, bucket, frameBytes.size()).write(sink);
+        sink.writeAll(frameBytes);
     }
 
     ColumnEncoder getColumn(int column) {

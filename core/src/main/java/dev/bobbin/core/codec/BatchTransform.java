@@ -32,7 +32,7 @@ final class BatchTransform {
     private final VectorGatherer[] flatteners;
     private final NullFiller nullFiller = new NullFiller();
     private long[] filledValues = new long[0];
-    private int[] filledPartitions = new int[0];
+    private int[] filledBuckets = new int[0];
 
     private BatchTransform(@Nullable ColumnTransform[] transforms) {
         this.transforms = transforms;
@@ -53,12 +53,12 @@ final class BatchTransform {
         return new BatchTransform(new ColumnTransform[columnCount]);
     }
 
-    /** Chooses the transforms that suit {@code sample}, whose rows are hashed by {@code keyColumns} to {@code partitionBits}. */
-    static BatchTransform infer(Batch sample, List<Integer> keyColumns, int partitionBits) {
+    /** Chooses the transforms that suit {@code sample}, whose rows are hashed by {@code keyColumns} to {@code hashBits}. */
+    static BatchTransform infer(Batch sample, List<Integer> keyColumns, int hashBits) {
         @Nullable ColumnTransform[] transforms = new ColumnTransform[sample.columns().length];
         for (int column = 0; column < transforms.length; column++) {
             Vector values = sample.getColumn(column);
-            int keyBits = keyColumns.equals(List.of(column)) ? partitionBits : 0;
+            int keyBits = keyColumns.equals(List.of(column)) ? hashBits : 0;
             if (values.getBase() instanceof LongVector && keyBits > 0) {
                 transforms[column] = IntegerKeyTransform.tryCreate((LongVector) removeNulls(values), keyBits);
             } else if (values.getBase() instanceof BytesVector) {
@@ -90,7 +90,7 @@ final class BatchTransform {
             return null;
         }
         IdentifierLayout layout = IdentifierLayout.infer(sample, keyBits);
-        return layout == null ? null : new IdentifierTransform(layout.toBytes());
+        return layout == null ? null : new IdentifierTransform(keyBits, layout.toBytes());
     }
 
     int getColumnCount() {
@@ -121,10 +121,10 @@ final class BatchTransform {
 
     /** Returns the stored columns, which are valid until the next call, or null if a transform does not suit the values. */
     @Nullable
-    Batch tryApply(Batch batch, int[] partitions) {
+    Batch tryApply(Batch batch, int[] buckets) {
         Vector[] stored = new Vector[storedStarts[transforms.length]];
         for (int column = 0; column < transforms.length; column++) {
-            if (!tryApply(column, batch.getColumn(column), partitions, stored)) {
+            if (!tryApply(column, batch.getColumn(column), buckets, stored)) {
                 return null;
             }
         }
@@ -132,17 +132,16 @@ final class BatchTransform {
     }
 
     /** Returns the transforms that suit {@code batch} too. */
-    BatchTransform retainApplicable(Batch batch, int[] partitions) {
+    BatchTransform retainApplicable(Batch batch, int[] buckets) {
         Vector[] stored = new Vector[storedStarts[transforms.length]];
         @Nullable ColumnTransform[] retained = new ColumnTransform[transforms.length];
         for (int column = 0; column < transforms.length; column++) {
-            retained[column] =
-                    tryApply(column, batch.getColumn(column), partitions, stored) ? transforms[column] : null;
+            retained[column] = tryApply(column, batch.getColumn(column), buckets, stored) ? transforms[column] : null;
         }
         return new BatchTransform(retained);
     }
 
-    private boolean tryApply(int column, Vector values, int[] partitions, Vector[] stored) {
+    private boolean tryApply(int column, Vector values, int[] buckets, Vector[] stored) {
         ColumnTransform transform = transforms[column];
         if (transform == null) {
             stored[storedStarts[column]] = values;
@@ -157,11 +156,11 @@ final class BatchTransform {
         if (nullFiller.findNullRows(flat.nulls(), count) == count) {
             return true;
         }
-        filledPartitions = nullFiller.fillInts(partitions, filledPartitions);
+        filledBuckets = nullFiller.fillInts(buckets, filledBuckets);
         filledValues = Buffers.ensureLength(filledValues, count);
         FlatVector filled = flat instanceof BytesVector text
                 ? nullFiller.fillText(text)
                 : new LongVector(count, nullFiller.fillLongs(((LongVector) flat).values(), filledValues), null);
-        return transform.tryApply(filled, filledPartitions, codes[column]);
+        return transform.tryApply(filled, filledBuckets, codes[column]);
     }
 }

@@ -7,6 +7,8 @@ import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a sequence of blocks into batches of a useful size: it merges small frames and divides large ones. */
@@ -23,7 +25,11 @@ public abstract class BlockSource implements BatchSource {
     private long decodedRowCount;
 
     protected BlockSource(List<Type> types, List<Integer> outputColumns) {
-        decoder = new BatchDecoder(types, outputColumns);
+        this(new BatchDecoder(types, outputColumns, Map.of()));
+    }
+
+    protected BlockSource(BatchDecoder decoder) {
+        this.decoder = decoder;
     }
 
     /** Returns the next block, or null at the end. The previous block is no longer used. */
@@ -32,6 +38,23 @@ public abstract class BlockSource implements BatchSource {
     /** Returns the rows of all frames so far. */
     protected final long getDecodedRowCount() {
         return decodedRowCount;
+    }
+
+    /**
+     * Returns the next frame whose bucket passes {@code bucketFilter}, or null at the end. It is not decoded, and is valid until the next
+     * call. A source is read either with this method or with {@link #next}.
+     */
+    public final @Nullable ByteBuffer readFrame(IntPredicate bucketFilter) {
+        while (advanceToFrame()) {
+            ByteBuffer frames = requireNonNull(block);
+            int start = frames.position();
+            FrameHeader header = FrameHeader.skipFrame(frames);
+            decodedRowCount += header.rowCount();
+            if (bucketFilter.test(header.bucket())) {
+                return frames.slice(start, frames.position() - start);
+            }
+        }
+        return null;
     }
 
     @Override
@@ -78,7 +101,9 @@ public abstract class BlockSource implements BatchSource {
 
     /** Returns the row count of the next frame if that shows it to be small before it is decoded, and else 0. */
     private int peekSmallRowCount() {
-        int rowCount = frame == null && advanceToFrame() ? BatchDecoder.peekRowCount(requireNonNull(block)) : 0;
+        int rowCount = frame == null && advanceToFrame()
+                ? FrameHeader.peek(requireNonNull(block)).rowCount()
+                : 0;
         return rowCount > 1 && rowCount < MIN_ROW_COUNT ? rowCount : 0;
     }
 

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  */
 public record FrameRange(ByteBuffer frames, int omittedRowCount) {
     /** Returns the frames whose midpoints are in the bytes {@code [start, end)}, which count from the position of {@code block}. */
-    public static FrameRange select(ByteBuffer block, int columnCount, long start, long end) {
+    public static FrameRange select(ByteBuffer block, long start, long end) {
         ByteBuffer frames = block.slice().order(block.order());
         if (start <= 0 && end >= frames.limit()) {
             return new FrameRange(frames, 0);
@@ -19,7 +19,7 @@ public record FrameRange(ByteBuffer frames, int omittedRowCount) {
         int omittedRowCount = 0;
         while (frames.hasRemaining()) {
             int frameStart = frames.position();
-            int rowCount = BatchDecoder.skipFrame(frames, columnCount);
+            int rowCount = FrameHeader.skipFrame(frames).rowCount();
             int midpoint = frameStart + (frames.position() - frameStart) / 2;
             selectedStart = midpoint < start ? frames.position() : selectedStart;
             selectedEnd = midpoint < end ? frames.position() : selectedEnd;

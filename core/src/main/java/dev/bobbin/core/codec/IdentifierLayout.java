@@ -14,16 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param codedPositions a bit for each byte that is a character of {@code alphabet}
  * @param constantWords the other bytes, eight in a word
- * @param partitionBits if positive, the identifiers are the key of so many partition bits, and their last three characters are
- *     stored as a rank of {@link TailTable}, in {@code rankWidth} bits
+ * @param ranksTail whether the last three characters are stored as a code of {@link TailTable}
  */
-record IdentifierLayout(
-        int length, Alphabet alphabet, long codedPositions, long[] constantWords, int partitionBits, int rankWidth) {
+record IdentifierLayout(int length, Alphabet alphabet, long codedPositions, long[] constantWords, boolean ranksTail) {
     /** The fewest bits that a rank must save to offset its CPU time. */
     private static final int MIN_SAVED_TAIL_BITS = 3;
 
     /** Returns null if the values of {@code sample} differ in length or in a byte that is not ASCII. */
-    static @Nullable IdentifierLayout infer(BytesVector sample, int partitionBits) {
+    static @Nullable IdentifierLayout infer(BytesVector sample, int hashBits) {
         int length = sample.findCommonLength();
         if (length <= TAIL_BYTES || length > Long.SIZE) {
             return null;
@@ -46,22 +44,24 @@ record IdentifierLayout(
         if (positions == 0) {
             return null;
         }
-        // The leading digits of a sequence number vary only after the sample.
+        // The leading digits of a sequence number vary only after the sample. They are coded unless the codes then take
+        // a further word.
+        int codeWidth = Math.max(1, alphabet.getCodeWidth());
+        int maxBitCount = Math.ceilDiv(Long.bitCount(positions) * codeWidth + 1, Long.SIZE) * Long.SIZE;
         byte[] first = sample.getBytes(0);
         for (int position = Long.numberOfTrailingZeros(positions) - 1;
-                position >= 0 && alphabet.getCharacters().get(first[position] & 0xFF);
+                position >= 0
+                        && (Long.bitCount(positions) + 1) * codeWidth < maxBitCount
+                        && alphabet.getCharacters().get(first[position] & 0xFF);
                 position--) {
             positions |= 1L << position;
         }
-        int tailWidth = TAIL_BYTES * alphabet.getCodeWidth();
-        int rankWidth = partitionBits >= MIN_SAVED_TAIL_BITS
-                        && Long.bitCount(positions >>> (length - TAIL_BYTES)) == TAIL_BYTES
-                        && alphabet.getCharacters().cardinality() <= TailTable.MAX_CHARACTER_COUNT
-                ? TailTable.of(alphabet).computeRankWidth(partitionBits)
-                : tailWidth;
-        return tailWidth - rankWidth >= MIN_SAVED_TAIL_BITS
-                ? new IdentifierLayout(length, alphabet, positions, firstWords, partitionBits, rankWidth)
-                : new IdentifierLayout(length, alphabet, positions, firstWords, 0, 0);
+        boolean ranksTail = hashBits >= MIN_SAVED_TAIL_BITS
+                && Long.bitCount(positions >>> (length - TAIL_BYTES)) == TAIL_BYTES
+                && alphabet.getCharacters().cardinality() <= TailTable.MAX_CHARACTER_COUNT
+                && TailTable.of(alphabet).getStoredWidth(hashBits) + MIN_SAVED_TAIL_BITS
+                        <= TAIL_BYTES * alphabet.getCodeWidth();
+        return new IdentifierLayout(length, alphabet, positions, firstWords, ranksTail);
     }
 
     /** Returns 0xFF in each coded byte of the word {@code index}. */
@@ -79,8 +79,7 @@ record IdentifierLayout(
 
     byte[] toBytes() {
         ByteSink sink = new ByteSink();
-        sink.writeByte(length);
-        sink.writeByte(partitionBits << 4 | rankWidth);
+        sink.writeByte(length << 1 | Buffers.toInt(ranksTail));
         alphabet.write(sink);
         sink.writeLowBytes(codedPositions, constantWords.length);
         for (int index = 0; index < constantWords.length; index++) {
@@ -93,8 +92,8 @@ record IdentifierLayout(
     static IdentifierLayout fromBytes(byte[] bytes) {
         ByteCursor cursor = new ByteCursor();
         cursor.load(ByteBuffer.wrap(bytes), bytes.length);
-        int length = Objects.checkIndex(cursor.readByte(), Long.SIZE + 1);
-        int widths = cursor.readByte();
+        int header = cursor.readByte();
+        int length = Objects.checkIndex(header >>> 1, Long.SIZE + 1);
         Alphabet alphabet = Alphabet.read(cursor, Alphabet.EMPTY);
         long[] constantWords = new long[Math.ceilDiv(length, Long.BYTES)];
         long positions = cursor.readLowBytes(constantWords.length);
@@ -102,6 +101,6 @@ record IdentifierLayout(
             long mask = getConstantBytes(length, positions, index);
             constantWords[index] = Long.expand(cursor.readLowBytes(Long.bitCount(mask) / Byte.SIZE), mask);
         }
-        return new IdentifierLayout(length, alphabet, positions, constantWords, widths >>> 4, widths & 0xF);
+        return new IdentifierLayout(length, alphabet, positions, constantWords, (header & 1) != 0);
     }
 }

@@ -5,6 +5,8 @@ import static dev.bobbin.core.vector.PartitionHasher.TAIL_BYTES;
 import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.BytesVector;
 import dev.bobbin.core.vector.FlatVector;
+import dev.bobbin.core.vector.Int128Vector;
+import dev.bobbin.core.vector.LongVector;
 import dev.bobbin.core.vector.PartitionHasher;
 import dev.bobbin.core.vector.ShortBytes;
 import java.util.Arrays;
@@ -12,39 +14,47 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts identifiers of one {@link IdentifierLayout} to numbers, whose digits are the codes of their characters. Each code
- * column has 64 bits of the number, from the lowest. It works on 8 positions of all values at a time.
+ * column has 64 bits of the number, from the lowest. It works on 8 positions of all values at a time. The lowest bits are the
+ * code of a {@link TailTable}, if the layout has one, of which the stored codes omit the bits that the bucket has.
  */
 final class IdentifierTransform implements ColumnTransform {
+    private final int hashBits;
     private final byte[] parameters;
     private final IdentifierLayout layout;
     private final @Nullable TailTable tailTable;
 
-    /** The bytes before the tail if {@code tailTable} stores that as a rank, and else all bytes. */
+    /** The bytes before the tail if {@code tailTable} stores that, and else all bytes. */
     private final int headLength;
 
     /** For each word, the bits that the codes of the head take. */
     private final int[] headWidths;
 
+    private final int tailCodeWidth;
+    private final int storedTailWidth;
     private final int bitCount;
     private final long[][] restoredWords;
     private long[] words = new long[0];
     private long[] codeBytes = new long[0];
     private long[] headHashes = new long[0];
     private long[] tails = new long[0];
+    private long[] lowWords = new long[0];
     private byte[] data = new byte[0];
     private int[] starts = new int[0];
     private int[] lengths = new int[0];
 
-    IdentifierTransform(byte[] parameters) {
+    IdentifierTransform(int hashBits, byte[] parameters) {
+        this.hashBits = hashBits;
         this.parameters = parameters;
         layout = IdentifierLayout.fromBytes(parameters);
-        tailTable = layout.partitionBits() == 0 ? null : TailTable.of(layout.alphabet());
+        tailTable = layout.ranksTail() ? TailTable.of(layout.alphabet()) : null;
+        tailCodeWidth = tailTable == null ? 0 : tailTable.getCodeWidth();
+        storedTailWidth = tailTable == null ? 0 : tailTable.getStoredWidth(hashBits);
         headLength = layout.length() - (tailTable == null ? 0 : TAIL_BYTES);
         headWidths = new int[layout.constantWords().length];
         restoredWords = new long[headWidths.length][0];
         Arrays.setAll(
                 headWidths, index -> layout.alphabet().getWidth(layout.getCodedBytes(index) & getHeadBytes(index)));
-        bitCount = layout.rankWidth() + Arrays.stream(headWidths).sum();
+        bitCount = tailCodeWidth + Arrays.stream(headWidths).sum();
     }
 
     private long getHeadBytes(int index) {
@@ -54,6 +64,11 @@ final class IdentifierTransform implements ColumnTransform {
     @Override
     public int getCodeCount() {
         return Math.max(1, Math.ceilDiv(bitCount, Long.SIZE));
+    }
+
+    @Override
+    public int getHashBits() {
+        return hashBits;
     }
 
     @Override
@@ -72,7 +87,7 @@ final class IdentifierTransform implements ColumnTransform {
     }
 
     @Override
-    public boolean tryApply(FlatVector values, int[] partitions, long[][] codes) {
+    public boolean tryApply(FlatVector values, int[] buckets, long[][] codes) {
         BytesVector text = (BytesVector) values;
         if (text.findCommonLength() != layout.length()) {
             return false;
@@ -102,9 +117,64 @@ final class IdentifierTransform implements ColumnTransform {
         if (tailTable == null) {
             return true;
         }
-        int usedBits = tailTable.computeRanks(headHashes, partitions, layout.partitionBits(), count, tails);
-        writeField(tails, 0, count, 0, layout.rankWidth(), codes);
-        return usedBits >>> layout.rankWidth() == 0;
+        tailTable.encodeTails(headHashes, count, tails);
+        return tryAppendTails(buckets, count, codes[0]);
+    }
+
+    /** Adds {@code tails} to the lowest words, without the bits of {@code buckets}, or returns false if a tail has other bits. */
+    private boolean tryAppendTails(int[] buckets, int count, long[] words) {
+        long[] codes = tails;
+        int storedWidth = storedTailWidth;
+        int removedWidth = tailCodeWidth - storedWidth;
+        int bucketShift = hashBits - removedWidth;
+        long differences = 0;
+        for (int i = 0; i < count; i++) {
+            differences |= (codes[i] >>> storedWidth) ^ (buckets[i] >>> bucketShift);
+        }
+        long storedMask = BitPacking.getMask(storedWidth);
+        for (int i = 0; i < count; i++) {
+            words[i] = words[i] >>> removedWidth | (codes[i] & storedMask);
+        }
+        return (differences & BitPacking.getMask(removedWidth)) == 0;
+    }
+
+    /** Returns the {@link TextCode}s, which are the numbers with the bits of {@code buckets}. They are valid until the next call. */
+    FlatVector toTextCodes(long[][] codes, int count, int[] buckets, boolean @Nullable [] nulls) {
+        insertBuckets(codes, count, buckets);
+        return codes.length == 1
+                ? new LongVector(count, codes[0], nulls)
+                : new Int128Vector(count, codes[1], codes[0], nulls);
+    }
+
+    private void insertBuckets(long[][] codes, int count, int[] buckets) {
+        lowWords = Buffers.ensureLength(lowWords, count);
+        long[] stored = codes[0];
+        long[] target = lowWords;
+        int storedWidth = storedTailWidth;
+        int removedWidth = tailCodeWidth - storedWidth;
+        int bucketShift = hashBits - removedWidth;
+        long storedMask = BitPacking.getMask(storedWidth);
+        long bucketMask = BitPacking.getMask(removedWidth);
+        for (int i = 0; i < count; i++) {
+            target[i] = ((buckets[i] >>> bucketShift) & bucketMask) << storedWidth;
+        }
+        for (int i = 0; i < count; i++) {
+            target[i] |= (stored[i] & ~storedMask) << removedWidth | (stored[i] & storedMask);
+        }
+        codes[0] = target;
+    }
+
+    /** Reverses {@link #toTextCodes}. Null rows may have any code. */
+    FlatVector restoreText(FlatVector codes) {
+        if (codes instanceof Int128Vector wide) {
+            long[] high = wide.high();
+            if (high == null) {
+                high = new long[wide.size()];
+                Arrays.setAll(high, wide::getHigh);
+            }
+            return restoreText(new long[][] {wide.low(), high}, wide.size(), wide.nulls());
+        }
+        return restoreText(new long[][] {((LongVector) codes).values()}, codes.size(), codes.nulls());
     }
 
     /** Loads {@code words} and their {@code codeBytes}, or returns false if one does not have the layout. */
@@ -153,7 +223,12 @@ final class IdentifierTransform implements ColumnTransform {
     }
 
     @Override
-    public FlatVector restore(long[][] codes, int count, int[] partitions, boolean @Nullable [] nulls) {
+    public FlatVector restore(long[][] codes, int count, int[] buckets, boolean @Nullable [] nulls) {
+        insertBuckets(codes, count, buckets);
+        return restoreText(codes, count, nulls);
+    }
+
+    private FlatVector restoreText(long[][] codes, int count, boolean @Nullable [] nulls) {
         startBatch(count);
         int stride = Long.BYTES * headWidths.length;
         if (starts.length < count) {
@@ -172,8 +247,8 @@ final class IdentifierTransform implements ColumnTransform {
             if (tailTable != null && tailShift > 0) {
                 PartitionHasher.mixHeadWords(restored, -1, count, headHashes);
                 if (tailShift <= Long.SIZE) {
-                    readField(codes, count, 0, layout.rankWidth(), tails);
-                    tailTable.findTails(headHashes, partitions, layout.partitionBits(), count, tails);
+                    readField(codes, count, 0, tailCodeWidth, tails);
+                    tailTable.decodeTails(headHashes, count, tails);
                 }
             }
             if (tailTable != null && tailShift < Long.SIZE) {

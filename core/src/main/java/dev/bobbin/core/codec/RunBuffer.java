@@ -10,7 +10,7 @@ import dev.bobbin.core.vector.PartitionHasher;
 import java.util.Arrays;
 import java.util.List;
 
-/** Collects the rows of an exchange by partition, as the codes of their {@link ColumnTransform}s, and encodes them as runs. */
+/** Collects the rows of an exchange by bucket, as the codes of their {@link ColumnTransform}s, and encodes them as runs. */
 public final class RunBuffer {
     /** The rows before the sample are added again once the transforms are chosen, so their size is limited. */
     private static final long MAX_BYTES_BEFORE_SAMPLE = 1 << 18;
@@ -20,8 +20,9 @@ public final class RunBuffer {
 
     private final List<Type> types;
     private final List<Integer> keyColumns;
-    private final int partitionBits;
-    private final int partitionCount;
+    private final int hashBits;
+    private final int bucketBits;
+    private final int bucketCount;
     private final long expectedMaxBytes;
     private BatchTransform transform;
     private PartitionBuffer buffer;
@@ -31,53 +32,60 @@ public final class RunBuffer {
 
     /**
      * @param keyColumns rows that differ in these may be reordered
-     * @param partitionBits how many low bits of a row's partition are the top bits of the {@link PartitionHasher} hash of its keys
+     * @param hashBits how many low bits of a row's bucket are the top bits of the {@link PartitionHasher} hash of its keys
+     * @param bucketBits how many low bits of a bucket follow its partition
      */
     public RunBuffer(
-            List<Type> types, List<Integer> keyColumns, int partitionBits, int partitionCount, long expectedMaxBytes) {
+            List<Type> types,
+            List<Integer> keyColumns,
+            int hashBits,
+            int bucketBits,
+            int partitionCount,
+            long expectedMaxBytes) {
         this.types = types;
         this.keyColumns = keyColumns;
-        this.partitionBits = partitionBits <= PartitionHasher.SLOT_BITS ? partitionBits : 0;
-        this.partitionCount = partitionCount;
+        this.hashBits = hashBits;
+        this.bucketBits = bucketBits;
+        bucketCount = partitionCount << bucketBits;
         this.expectedMaxBytes = expectedMaxBytes;
         setTransform(BatchTransform.createIdentity(types.size()));
     }
 
     private void setTransform(BatchTransform newTransform) {
         transform = newTransform;
-        buffer = new PartitionBuffer(transform.getStoredTypes(types), partitionCount, expectedMaxBytes);
-        encoder = new PartitionedEncoder(transform, keyColumns);
+        buffer = new PartitionBuffer(transform.getStoredTypes(types), bucketCount, expectedMaxBytes);
+        encoder = new PartitionedEncoder(transform, keyColumns, bucketBits);
     }
 
-    /** Adds row {@code i} to the partition {@code partitions[i]}. It may first write the earlier rows to {@code consumer}. */
-    public void add(Batch batch, int[] partitions, BlockConsumer consumer) {
+    /** Adds row {@code i} to the bucket {@code buckets[i]}. It may first write the earlier rows to {@code consumer}. */
+    public void add(Batch batch, int[] buckets, BlockConsumer consumer) {
         if (remainingBytesBeforeSample > 0 && batch.rowCount() >= BatchTransform.MIN_SAMPLE_ROW_COUNT) {
             remainingBytesBeforeSample = 0;
             PartitionBuffer earlierRows = buffer;
-            setTransform(BatchTransform.infer(batch, keyColumns, partitionBits));
+            setTransform(BatchTransform.infer(batch, keyColumns, hashBits));
             moveRows(earlierRows, consumer);
         } else if (remainingBytesBeforeSample > 0) {
             remainingBytesBeforeSample -= batch.getLogicalSizeBytes() + batch.rowCount();
         }
-        Batch stored = transform.tryApply(batch, partitions);
+        Batch stored = transform.tryApply(batch, buckets);
         if (stored == null) {
             writeRun(consumer);
             setTransform(
                     ++transformChangeCount < MAX_TRANSFORM_CHANGE_COUNT
-                            ? transform.retainApplicable(batch, partitions)
+                            ? transform.retainApplicable(batch, buckets)
                             : BatchTransform.createIdentity(types.size()));
-            stored = requireNonNull(transform.tryApply(batch, partitions));
+            stored = requireNonNull(transform.tryApply(batch, buckets));
         }
-        buffer.add(stored, partitions);
+        buffer.add(stored, buckets);
     }
 
     private void moveRows(PartitionBuffer source, BlockConsumer consumer) {
-        int[] partitions = new int[source.getRowCount()];
-        for (int partition = 0, row = 0; row < partitions.length; row += source.getRowCount(partition++)) {
-            Arrays.fill(partitions, row, row + source.getRowCount(partition), partition);
+        int[] buckets = new int[source.getRowCount()];
+        for (int bucket = 0, row = 0; row < buckets.length; row += source.getRowCount(bucket++)) {
+            Arrays.fill(buckets, row, row + source.getRowCount(bucket), bucket);
         }
-        if (partitions.length > 0) {
-            add(source.openReader(0).readNext(partitions.length), partitions, consumer);
+        if (buckets.length > 0) {
+            add(source.openReader(0).readNext(buckets.length), buckets, consumer);
         }
         source.clear();
     }
@@ -89,7 +97,7 @@ public final class RunBuffer {
 
     /** Writes all rows as blocks in ascending partition order, and removes them. */
     public void writeRun(BlockConsumer consumer) {
-        encoder.encode(buffer, partitionCount, consumer);
+        encoder.encode(buffer, bucketCount, consumer);
         buffer.clear();
     }
 }

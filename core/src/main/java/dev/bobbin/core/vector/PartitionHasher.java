@@ -79,16 +79,20 @@ public final class PartitionHasher {
         return ((headHash + tailHash) & SLOT_MASK) | ((headHash + tail) * MULTIPLIER) >>> SLOT_BITS;
     }
 
-    /** Writes the keys of {@code partitions} whose bits above the low {@code partitionBits}, at least 1, are {@code highBits}. */
-    public static void restoreLongs(long[] highBits, int count, int[] partitions, int partitionBits, long[] keys) {
-        int shift = Long.SIZE - partitionBits;
+    /**
+     * Writes the keys whose hashes start with the low {@code hashBits} bits, at least 1, of {@code buckets}. {@code highBits} are
+     * the keys without as many low bits, up to {@link #SLOT_BITS}.
+     */
+    public static void restoreLongs(long[] highBits, int count, int[] buckets, int hashBits, long[] keys) {
+        int partitionBits = Math.min(hashBits, SLOT_BITS);
+        int shift = Long.SIZE - hashBits;
 
-        long partitionMask = -1L << shift;
+        long partitionMask = -1L << -partitionBits;
         for (int i = 0; i < count; i++) {
             keys[i] = ValueHasher.hashLong(highBits[i] >> (SLOT_BITS - partitionBits));
         }
         for (int i = 0; i < count; i++) {
-            keys[i] = ((long) partitions[i] << shift)
+            keys[i] = ((long) buckets[i] << shift & partitionMask)
                     - ((keys[i] + hashIntegerTail(highBits[i] << partitionBits)) & partitionMask);
         }
         for (int i = 0; i < count; i++) {

@@ -1,7 +1,9 @@
 package dev.bobbin.core.codec;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
@@ -18,16 +20,21 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunBufferTest {
     private static final int BATCH_ROW_COUNT = 2000;
@@ -166,7 +173,7 @@ class RunBufferTest {
         return checkRoundTrip(
                 Arrays.stream(columns).map(Keys::type).toList(),
                 batches,
-                random.nextInt(PartitionHasher.SLOT_BITS + 1),
+                random.nextInt(PartitionHasher.SLOT_BITS + 4),
                 1 + random.nextInt(5));
     }
 
@@ -207,20 +214,86 @@ class RunBufferTest {
                 : new LongVector(rows.length, ((LongVector) shuffled).values(), nulls);
     }
 
+    /** The inputs of a join may have different numbers of buckets. */
+    @ParameterizedTest
+    @ValueSource(strings = {"base 32", "sequence numbers", "short UUIDs"})
+    void textCodesDoNotDependOnTheBuckets(String name) {
+        Keys keys = Stream.concat(
+                        listKeys().stream(),
+                        Stream.of(new Keys(
+                                "short UUIDs",
+                                VarcharType.VARCHAR,
+                                0,
+                                (random, _) -> Value.of(new UUID(random.nextLong(), random.nextLong())
+                                        .toString()
+                                        .substring(2)))))
+                .filter(candidate -> candidate.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+        Random random = new Random(4);
+        Batch batch = new Batch(BATCH_ROW_COUNT, keys.generateVector(random, 0, BATCH_ROW_COUNT));
+        Map<Value, Value> textsByCode = new HashMap<>();
+
+        for (int hashBits : List.of(6, 11, 17)) {
+            ByteBuffer frames = ByteBuffer.wrap(checkRoundTrip(List.of(keys.type()), List.of(batch), hashBits, 1));
+            TextCode code = requireNonNull(findCode(frames));
+            BatchDecoder decoder = new BatchDecoder(List.of(keys.type()), List.of(0), Map.of(0, code));
+            UnaryOperator<Vector> restorer = code.createRestorer();
+            while (frames.hasRemaining()) {
+                Vector codes = decoder.decode(frames).getColumn(0);
+                Vector texts = restorer.apply(codes);
+                IntStream.range(0, codes.size())
+                        .forEach(row -> textsByCode.put(codes.getValue(row), texts.getValue(row)));
+            }
+        }
+
+        assertThat(textsByCode.values().stream().map(Value::toString).sorted())
+                .isEqualTo(CodecTest.listRows(batch).stream()
+                        .map(row -> row.getFirst().toString())
+                        .sorted()
+                        .toList());
+    }
+
+    @Test
+    void framesWithDifferentLayoutsHaveNoCode() {
+        List<Batch> batches = Stream.of("N-", "M-")
+                .map(prefix ->
+                        new Keys(prefix, VarcharType.VARCHAR, 0, (_, row) -> Value.of(prefix + (1_000_000 + row))))
+                .map(keys -> new Batch(BATCH_ROW_COUNT, keys.generateVector(new Random(5), 0, BATCH_ROW_COUNT)))
+                .toList();
+        byte[] first = checkRoundTrip(List.of(VarcharType.VARCHAR), batches.subList(0, 1), PARTITION_BITS, 1);
+        byte[] second = checkRoundTrip(List.of(VarcharType.VARCHAR), batches.subList(1, 2), PARTITION_BITS, 1);
+
+        assertThat(findCode(ByteBuffer.wrap(first))).isNotNull();
+        assertThat(findCode(ByteBuffer.wrap(Bytes.concat(first, second)))).isNull();
+    }
+
+    private static @Nullable TextCode findCode(ByteBuffer frames) {
+        TextCodeFinder finder = new TextCodeFinder(BitSet.valueOf(new long[] {1}));
+        for (ByteBuffer rest = frames.duplicate(); rest.hasRemaining(); FrameHeader.skipFrame(rest)) {
+            finder.addFrame(rest);
+        }
+        return finder.findCode(0);
+    }
+
     /** Partitions by the first column, checks that each key keeps its partition and its rows in order, and returns the blocks. */
     private static byte[] checkRoundTrip(List<Type> types, List<Batch> batches, int partitionBits, int batchesPerRun) {
         Map<List<Object>, List<Value>> expected = new HashMap<>();
         Map<List<Object>, List<Value>> actual = new HashMap<>();
         ByteArrayOutputStream blocks = new ByteArrayOutputStream();
         BatchDecoder decoder = new BatchDecoder(types);
+        int bucketBits = partitionBits / 3;
         PartitionedEncoder.BlockConsumer consumer = (partition, _, block) -> {
             blocks.write(block.array(), block.arrayOffset() + block.position(), block.remaining());
             while (block.hasRemaining()) {
+                int bucket = FrameHeader.peek(block).bucket();
+                assertThat(bucket >>> bucketBits).isEqualTo(partition);
                 Batch frame = decoder.decode(block);
-                IntStream.range(0, frame.rowCount()).forEach(row -> addRow(frame, row, partition, actual));
+                IntStream.range(0, frame.rowCount()).forEach(row -> addRow(frame, row, bucket, actual));
             }
         };
-        RunBuffer buffer = new RunBuffer(types, List.of(0), partitionBits, 1 << partitionBits, 1 << 20);
+        RunBuffer buffer =
+                new RunBuffer(types, List.of(0), partitionBits, bucketBits, 1 << (partitionBits - bucketBits), 1 << 20);
         for (int index = 0; index < batches.size(); index++) {
             Batch batch = batches.get(index);
             long[] hashes = new long[batch.rowCount()];

@@ -1,5 +1,6 @@
 package dev.bobbin.execution.aggregate;
 
+import com.google.common.base.Suppliers;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.execution.operator.Sources;
@@ -7,15 +8,28 @@ import dev.bobbin.execution.sort.WindowOrder;
 import dev.bobbin.execution.task.OperatorContext;
 import dev.bobbin.plan.node.Aggregate;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Chooses the algorithm for an {@link Aggregate} node. */
 public final class Aggregations {
-    private Aggregations() {}
+    private final Aggregate node;
+    private final AggregationSpec spec;
+    private final int partitionCount;
+    private final OperatorContext memory;
+    private final Supplier<HashAggregation> hashAggregation;
 
     /** {@code partitionCount} is the number of hash partitions of the task's output, or 1 for another kind of output. */
-    public static BatchSource open(Aggregate node, BatchSource input, int partitionCount, OperatorContext context) {
-        AggregationSpec spec = AggregationSpec.of(node);
-        OperatorContext memory = context.createMemoryHolder();
+    public Aggregations(Aggregate node, int partitionCount, OperatorContext context) {
+        this.node = node;
+        this.partitionCount = partitionCount;
+        spec = AggregationSpec.of(node);
+        memory = context.createMemoryHolder();
+        hashAggregation = Suppliers.memoize(() -> new HashAggregation(spec, memory, 0));
+    }
+
+    /** Aggregates {@code input}. A further call, after the result is closed, reuses the tables. */
+    public BatchSource open(BatchSource input) {
+        memory.resume();
         BatchSource output = Sources.defer(() -> {
             if (node.step() == Aggregate.Step.PARTIAL) {
                 return PartialAggregation.open(
@@ -29,9 +43,10 @@ public final class Aggregations {
                     .filter(node.keys()::containsAll)
                     .orElse(List.of());
             return clusterColumns.isEmpty()
-                    ? HashAggregation.aggregate(spec, input, memory)
-                    : HashAggregation.aggregateSegments(
-                            spec, new ClusteredInput(input, spec.inputTypes(), clusterColumns), memory);
+                    ? hashAggregation.get().aggregate(input)
+                    : hashAggregation
+                            .get()
+                            .aggregateSegments(new ClusteredInput(input, spec.inputTypes(), clusterColumns));
         });
         return Sources.runAfter(output, () -> {
             memory.finish();
@@ -43,6 +58,6 @@ public final class Aggregations {
     public static BatchSource openDistinct(List<Type> types, BatchSource input, OperatorContext context) {
         OperatorContext memory = context.createMemoryHolder();
         return Sources.runAfter(
-                HashAggregation.aggregate(AggregationSpec.ofDistinct(types), input, memory), memory::finish);
+                new HashAggregation(AggregationSpec.ofDistinct(types), memory, 0).aggregate(input), memory::finish);
     }
 }

@@ -16,9 +16,8 @@ import java.util.stream.IntStream;
  * one, it partitions the intermediate states by key, and then merges each partition in the same way.
  */
 final class HashAggregation {
-    private static final int MAX_CACHED_GROUP_COUNT = 1 << 15;
-    /** A partition is divided again only if it is far larger than the cache. */
-    private static final int MAX_PARTITION_GROUP_COUNT = 1 << 18;
+    /** Dividing the groups pays only if they are far larger than the cache. */
+    private static final int MAX_CACHED_GROUP_COUNT = 1 << 17;
     /**
      * Below this ratio of groups to rows, many rows belong to an existing group, and copying them to partitions costs more
      * than their cache misses.
@@ -31,26 +30,29 @@ final class HashAggregation {
     private final OperatorContext memory;
     private final int depth;
     private GroupedStates states;
+    private boolean used;
 
-    private HashAggregation(AggregationSpec spec, OperatorContext memory, int depth) {
+    HashAggregation(AggregationSpec spec, OperatorContext memory, int depth) {
         this.spec = spec;
         this.memory = memory;
         this.depth = depth;
         states = new GroupedStates(spec, memory);
     }
 
-    /** Consumes {@code input} and returns the results. */
-    static BatchSource aggregate(AggregationSpec spec, BatchSource input, OperatorContext memory) {
-        return new HashAggregation(spec, memory, 0).consumeInput(input);
+    /** Consumes {@code input} and returns the results. A further call reuses the memory of this one. */
+    BatchSource aggregate(BatchSource input) {
+        if (used) {
+            states.clear();
+        }
+        used = true;
+        return consumeInput(input);
     }
 
     /** Aggregates each segment of {@code input} by itself. No group has rows in two segments. */
-    static BatchSource aggregateSegments(AggregationSpec spec, ClusteredInput input, OperatorContext memory) {
-        HashAggregation aggregation = new HashAggregation(spec, memory, 0);
+    BatchSource aggregateSegments(ClusteredInput input) {
         return Sources.concatenateAll(() -> {
             BatchSource segment = input.openSegment();
-            aggregation.states.clear();
-            return segment == null ? null : aggregation.consumeInput(segment);
+            return segment == null ? null : aggregate(segment);
         });
     }
 
@@ -84,10 +86,7 @@ final class HashAggregation {
         Sources.drain(groups, partitions::append);
         partitions.appendAll(toStates(remainingInput));
         HashAggregation merger = new HashAggregation(mergingSpec, memory, depth + 1);
-        return partitions.processEach(range -> {
-            merger.states.clear();
-            return merger.consumeInput(partitions.take(range));
-        });
+        return partitions.processEach(range -> merger.aggregate(partitions.take(range)));
     }
 
     private boolean hasDistinctCall() {
@@ -107,7 +106,7 @@ final class HashAggregation {
     private boolean needsPartitioning(long rowCount) {
         int groupCount = states.getGroupCount();
         return (groupCount > 1 && memory.isOverLimit())
-                || (groupCount > (depth == 0 ? MAX_CACHED_GROUP_COUNT : MAX_PARTITION_GROUP_COUNT)
+                || (groupCount > MAX_CACHED_GROUP_COUNT
                         && groupCount > MIN_PARTITIONED_GROUPS_PER_ROW * rowCount
                         && !states.isDirectlyIndexed());
     }

@@ -39,7 +39,7 @@ public final class SpillFile {
     }
 
     /** Appends encoded rows as a block, and returns its index. */
-    int writeFrames(ByteBuffer frames) {
+    public int writeFrames(ByteBuffer frames) {
         context.recordSpill(frames.remaining());
         return file.append(frames);
     }
@@ -52,7 +52,7 @@ public final class SpillFile {
 
     /** Returns the rows of one block, which stay valid. */
     public Batch readBlock(int blockIndex) {
-        return new BatchDecoder(types).decode(readBytes(blockIndex, new byte[file.getSizeBytes(blockIndex)]));
+        return new BatchDecoder(types).decode(readFrames(blockIndex, new byte[getSizeBytes(blockIndex)]));
     }
 
     /** Returns all rows. Every call gives the same batches. */
@@ -70,8 +70,8 @@ public final class SpillFile {
                     return null;
                 }
                 int blockIndex = blockIndexes.next();
-                buffer = Buffers.ensureLength(buffer, file.getSizeBytes(blockIndex));
-                return readBytes(blockIndex, buffer);
+                buffer = Buffers.ensureLength(buffer, getSizeBytes(blockIndex));
+                return readFrames(blockIndex, buffer);
             }
 
             @Override
@@ -81,7 +81,12 @@ public final class SpillFile {
         };
     }
 
-    private ByteBuffer readBytes(int blockIndex, byte[] buffer) {
+    public int getSizeBytes(int blockIndex) {
+        return file.getSizeBytes(blockIndex);
+    }
+
+    /** Reads the encoded rows of one block into the start of {@code buffer}. */
+    public ByteBuffer readFrames(int blockIndex, byte[] buffer) {
         context.yieldIfNeeded();
         return file.read(blockIndex, buffer);
     }

@@ -25,26 +25,24 @@ import org.jspecify.annotations.Nullable;
  * is joined in the same way. One that partitioning does not divide is joined a chunk at a time, in several probe passes.
  */
 public final class HashJoin {
-    private static final int MAX_CACHED_ROW_COUNT = 1 << 16;
-    /** A partition is divided again only if it is far larger than the cache. */
-    private static final int MAX_PARTITION_ROW_COUNT = 1 << 18;
+    /** Dividing the build side pays only if it is far larger than the cache. */
+    private static final int MAX_CACHED_ROW_COUNT = 1 << 18;
 
     private final JoinSpec spec;
     private final OperatorContext memory;
     /** The build rows of the table that is being built or probed. */
     private RowStore chunk;
 
-    private HashJoin(JoinSpec spec, OperatorContext memory) {
-        this.spec = spec;
-        this.memory = memory;
+    public HashJoin(Join node, OperatorContext context) {
+        spec = new JoinSpec(node, context.getTask());
+        memory = context.createMemoryHolder();
         chunk = new RowStore(spec.getBuildTypes());
     }
 
-    /** Joins {@code probe} with the rows of {@code build}, which this task reads. */
-    public static BatchSource open(Join node, BatchSource probe, BatchSource build, OperatorContext context) {
-        OperatorContext memory = context.createMemoryHolder();
-        BatchSource output = Sources.defer(
-                () -> new HashJoin(new JoinSpec(node, context.getTask()), memory).joinInputs(probe, build, 0, true));
+    /** Joins {@code probe} with the rows of {@code build}, which this task reads. A further call, after the result is closed, reuses the memory. */
+    public BatchSource open(BatchSource probe, BatchSource build) {
+        memory.resume();
+        BatchSource output = Sources.defer(() -> joinInputs(probe, build, 0, true));
         return Sources.runAfter(Sources.runAfter(output, probe::close), () -> {
             memory.finish();
             build.close();
@@ -70,8 +68,7 @@ public final class HashJoin {
     private BatchSource joinInputs(BatchSource probe, BatchSource build, int depth, boolean divisible) {
         ChunkReader chunks = new ChunkReader(build);
         boolean partitionable = divisible && !spec.getPartitioningKeys().isEmpty();
-        int maxRowCount = depth == 0 ? MAX_CACHED_ROW_COUNT : MAX_PARTITION_ROW_COUNT;
-        if (!chunks.readChunk(partitionable ? maxRowCount : Integer.MAX_VALUE)) {
+        if (!chunks.readChunk(partitionable ? MAX_CACHED_ROW_COUNT : Integer.MAX_VALUE)) {
             return probeTable(spec, probe, chunks.takeChunk(), new ProbeHistory());
         }
         return partitionable ? joinPartitions(probe, chunks, depth) : joinChunks(probe, chunks);

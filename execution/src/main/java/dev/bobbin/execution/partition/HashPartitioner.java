@@ -9,7 +9,7 @@ import dev.bobbin.core.vector.Vector;
 import dev.bobbin.plan.stage.StageOutput;
 import java.util.List;
 
-/** Partitions by the top bits of the key hash. */
+/** Assigns rows to buckets by the top bits of the key hash. */
 public final class HashPartitioner implements Partitioner {
     private final StageOutput.Hash output;
     private final int[] keyColumns;
@@ -26,7 +26,7 @@ public final class HashPartitioner implements Partitioner {
 
     @Override
     public int getPartitionCount() {
-        return 1 << output.partitionBits();
+        return 1 << output.getHashBits();
     }
 
     @Override
@@ -36,7 +36,7 @@ public final class HashPartitioner implements Partitioner {
         Batch keys = batch.selectColumns(keyColumns);
         hasher.hashRows(keyTypes, keys, hashes);
         // Two shifts, because a shift by 64 would leave the hash unchanged.
-        int shift = Long.SIZE - 1 - output.partitionBits();
+        int shift = Long.SIZE - 1 - output.getHashBits();
         for (int row = 0; row < rowCount; row++) {
             partitions[row] = (int) (hashes[row] >>> 1 >>> shift);
         }

@@ -110,11 +110,12 @@ public final class WindowRangePartitioner implements Partitioner {
         if (selection == null) {
             return sample;
         }
-        int[] partitions = new int[sample.rowCount()];
-        new HashPartitioner(selection.hash(), types).assignPartitions(sample, partitions);
+        int[] buckets = new int[sample.rowCount()];
+        new HashPartitioner(selection.hash(), types).assignPartitions(sample, buckets);
         Set<Integer> selected = Set.copyOf(selection.partitions());
-        int[] rows = IntStream.range(0, partitions.length)
-                .filter(row -> selected.contains(partitions[row]))
+        int[] rows = IntStream.range(0, buckets.length)
+                .filter(row ->
+                        selected.contains(buckets[row] >>> selection.hash().bucketBits()))
                 .toArray();
         return sample.gather(rows, rows.length);
     }

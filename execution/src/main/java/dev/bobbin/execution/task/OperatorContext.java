@@ -71,6 +71,11 @@ public final class OperatorContext {
         root.spilledBytes += sizeBytes;
     }
 
+    /** Takes the memory share again after {@link #finish()}, for a further input of the same algorithm. */
+    public void resume() {
+        task.addMemoryHolder(this);
+    }
+
     /** Releases the memory share for the other operators. */
     public void finish() {
         setUsedBytes(0);

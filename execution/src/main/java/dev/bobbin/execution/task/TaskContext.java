@@ -70,7 +70,9 @@ public final class TaskContext implements AutoCloseable {
     }
 
     void addMemoryHolder(OperatorContext operator) {
-        memoryHolders.add(operator);
+        if (!memoryHolders.contains(operator)) {
+            memoryHolders.add(operator);
+        }
         peakHolderCount = Math.max(peakHolderCount, memoryHolders.size());
     }
 

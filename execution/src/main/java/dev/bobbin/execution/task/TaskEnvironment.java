@@ -1,5 +1,6 @@
 package dev.bobbin.execution.task;
 
+import dev.bobbin.core.codec.BlockSource;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.BatchSource;
@@ -9,8 +10,10 @@ import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.registry.Catalogs;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The services that a worker provides to the operators of one morsel. Only its thread calls it. */
 public interface TaskEnvironment {
@@ -23,8 +26,28 @@ public interface TaskEnvironment {
 
     SpillSpace getSpillSpace();
 
-    /** Opens a slice of a saved stage. The caller applies the slice's filter. */
-    BatchSource openExchange(ExchangeRead read, ExchangeSlice slice);
+    /** Opens a slice of a saved stage. The caller selects the slice's buckets. */
+    BlockSource openBlocks(ExchangeRead read, ExchangeSlice slice);
+
+    /** Returns the rows of a slice of a saved stage. */
+    default BatchSource openExchange(ExchangeRead read, ExchangeSlice slice) {
+        BlockSource blocks = openBlocks(read, slice);
+        ExchangeSlice.Buckets buckets = slice.buckets();
+        if (buckets == null || buckets.fraction() == 1) {
+            return blocks;
+        }
+        return new BlockSource(read.savedTypes(), read.outputColumns()) {
+            @Override
+            protected @Nullable ByteBuffer nextBlock() {
+                return blocks.readFrame(buckets::contains);
+            }
+
+            @Override
+            public void close() {
+                blocks.close();
+            }
+        };
+    }
 
     /**
      * Yields the CPU to a task of higher priority if one waits, and throws if the attempt was cancelled. Every loop calls it at

@@ -1,5 +1,6 @@
 package dev.bobbin.execution.window;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.type.SimpleType;
@@ -16,6 +17,7 @@ import dev.bobbin.execution.task.OperatorContext;
 import dev.bobbin.plan.node.SortKey;
 import dev.bobbin.plan.node.Window;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,8 @@ final class PartitionSorter {
     private final List<Integer> groupingColumns;
     private final RowOrder order;
     private final OperatorContext context;
+    private final Supplier<OperatorContext> sorterMemory;
+    private final Supplier<ExternalSorter> sorter;
     private long firstGroupNumber;
     private int[] groupIds = new int[0];
     private long[] groupNumbers = new long[0];
@@ -54,6 +58,8 @@ final class PartitionSorter {
                                 groupingColumns.stream().map(column -> new SortKey(column, true, false)),
                                 node.orderKeys().stream())
                         .toList());
+        sorterMemory = Suppliers.memoize(context::createMemoryHolder);
+        sorter = Suppliers.memoize(() -> new ExternalSorter(order, Long.MAX_VALUE, sorterMemory.get()));
     }
 
     /** Returns the column types of the sorted rows, which start with the input's. */
@@ -66,19 +72,20 @@ final class PartitionSorter {
         return groupingColumns;
     }
 
+    /** A further call, after the result is closed, reuses the memory. */
     BatchSource sort(BatchSource input) {
         if (partitionColumns.length == 0) {
             return order.keys().isEmpty() ? input : ExternalSorter.sort(input, order, Long.MAX_VALUE, context);
         }
-        OperatorContext memory = context.createMemoryHolder();
-        ExternalSorter sorter = new ExternalSorter(order, Long.MAX_VALUE, memory);
+        OperatorContext memory = sorterMemory.get();
+        memory.resume();
         BatchSource sorted = Sources.defer(() -> HashPartitions.divide(
                 input,
                 inputTypes,
                 partitionColumns,
                 MAX_CACHED_ROW_COUNT,
                 memory,
-                rows -> sorter.sortAll(addGroupNumbers(rows))));
+                rows -> sorter.get().sortAll(addGroupNumbers(rows))));
         return Sources.runAfter(sorted, () -> {
             memory.finish();
             input.close();

@@ -62,6 +62,6 @@ public final class RankFilterOperator {
         }
         int[] inputColumns = IntStream.range(0, types.size()).toArray();
         return Sources.transform(
-                WindowOperator.open(window, rows, context), ranked -> ranked.selectColumns(inputColumns));
+                new WindowOperator(window, context).open(rows), ranked -> ranked.selectColumns(inputColumns));
     }
 }

@@ -15,16 +15,24 @@ import java.util.function.Function;
 /** Sorts by the partition and order keys, and evaluates the calls over chunks of whole partitions. */
 public final class WindowOperator {
 
-    private WindowOperator() {}
+    private final Window node;
+    private final OperatorContext context;
+    private final PartitionSorter sorter;
 
-    public static BatchSource open(Window node, BatchSource input, OperatorContext context) {
+    public WindowOperator(Window node, OperatorContext context) {
+        this.node = node;
+        this.context = context;
+        sorter = new PartitionSorter(node, context);
+    }
+
+    /** A further call, after the result is closed, reuses the sorter's memory. */
+    public BatchSource open(BatchSource input) {
         OperatorContext memory = context.createMemoryHolder();
         if (WindowOrder.find(node.input())
                 .filter(order -> order.satisfies(node))
                 .isPresent()) {
             return evaluate(node, node.input().getOutputTypes(), node.partitionKeys(), input, memory);
         }
-        PartitionSorter sorter = new PartitionSorter(node, memory);
         BatchSource sorted =
                 sorter.sort(prefilter(node, input, context, share -> new RankPrefilter(node, Long.MAX_VALUE, share)));
         return evaluate(node, sorter.getSortedTypes(), sorter.getGroupingColumns(), sorted, memory);

@@ -25,11 +25,20 @@ public sealed interface StageOutput {
     /**
      * {@code 1 << partitionBits} partitions, by the top bits of {@code PartitionHasher.hashRows} over {@code keys}.
      *
-     * @param spreadNulls whether rows with a null key, which match nothing in a join, go to the partitions in turn
+     * @param bucketBits the further hash bits that divide a partition into buckets. Each frame has the rows of one bucket.
+     * @param spreadNulls whether rows with a null key, which match nothing in a join, go to the buckets in turn
      * @param sampleRowCount if positive, the size of each task's evenly spaced sample, which is in one further partition
      */
-    record Hash(List<Integer> keys, int partitionBits, boolean spreadNulls, int sampleRowCount)
-            implements StageOutput {}
+    record Hash(List<Integer> keys, int partitionBits, int bucketBits, boolean spreadNulls, int sampleRowCount)
+            implements StageOutput {
+        public Hash(List<Integer> keys, int partitionBits, boolean spreadNulls, int sampleRowCount) {
+            this(keys, partitionBits, 0, spreadNulls, sampleRowCount);
+        }
+
+        public int getHashBits() {
+            return partitionBits + bucketBits;
+        }
+    }
 
     /** Partition 0 has every row. Partition 1 has an evenly spaced sample of them, of at most {@code sampleRowCount}. */
     record Sampled(int sampleRowCount) implements StageOutput {}

@@ -16,7 +16,7 @@ public record TaskInputs(
     public boolean readsSameBlocks(TaskInputs other) {
         return splits.isEmpty()
                 && !slices.isEmpty()
-                && Maps.transformValues(slices, ExchangeSlice::withoutFilter)
-                        .equals(Maps.transformValues(other.slices, ExchangeSlice::withoutFilter));
+                && Maps.transformValues(slices, ExchangeSlice::withoutBuckets)
+                        .equals(Maps.transformValues(other.slices, ExchangeSlice::withoutBuckets));
     }
 }

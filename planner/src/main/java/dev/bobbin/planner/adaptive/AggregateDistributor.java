@@ -72,7 +72,7 @@ record AggregateDistributor(Distributor distributor, StepBuilder step) {
         return step.addHashStage(
                 rows,
                 choosePartitionKeys(aggregate).stream().map(keyColumns::get).toList(),
-                step.getPartitionCounts().getAggregatePartitionBits(rows.estimate(), aggregate.estimatedRowCount()),
+                HashDemand.ofAggregate(rows.estimate(), aggregate.estimatedRowCount()),
                 false);
     }
 

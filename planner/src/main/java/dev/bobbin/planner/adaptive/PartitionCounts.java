@@ -1,110 +1,99 @@
 package dev.bobbin.planner.adaptive;
 
-import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
 import dev.bobbin.plan.stage.PlanningLimits;
-import java.util.stream.Stream;
 
-/** Chooses how many partitions an exchange has. */
+/**
+ * Chooses how finely an exchange divides its rows. The partitions of a hash exchange follow the workers, since they decide the sizes of blocks
+ * and requests. Their buckets follow the threads, the memory of a morsel and the cache (journal/exchange-buckets.md).
+ */
 record PartitionCounts(PlanningLimits limits, StageSettings settings) {
     private static final int MAX_PARTITION_BITS = 14;
-    private static final double MIN_FRAME_BYTES = 4 << 10;
-    private static final int GROWTH_FACTOR = 4;
-
-    /** A morsel's frames for one partition have at least this size, unless the session sets the partition count. */
-    private static final double MIN_SMALL_BLOCK_BYTES = 2 * MIN_FRAME_BYTES;
-
+    private static final int MAX_HASH_BITS = 17;
     private static final int MIN_PARTITION_COUNT = 64;
-
+    private static final int MAX_PARTITIONS_PER_WORKER = 16;
     static final int MIN_PARTITIONS_PER_THREAD = 2;
-
     private static final int PARTITIONS_PER_THREAD = 4;
-
     private static final double TARGET_PARTITION_ROW_COUNT = 30_000;
 
-    /** The part of a task's memory for the decoded rows of one partition. The rest is for hash tables and the output. */
-    private static final double PARTITION_MEMORY_FRACTION = 0.75;
+    /** A large exchange can be divided into this many morsels for each thread, if they have {@link #MIN_LARGE_MORSEL_ROW_COUNT}. */
+    private static final int LARGE_MORSELS_PER_THREAD = 8;
 
-    /** The part of a task's memory in which it buffers its output. A full buffer becomes one frame for each partition. */
-    private static final double OUTPUT_BUFFER_FRACTION = 0.25;
+    /** Up to this count it can be divided into twice as many, so that workers which join a small cluster get their share. */
+    private static final int MAX_GROWTH_MORSEL_COUNT = 1024;
 
-    /** Partitions that exceed their memory by this factor spill nearly all rows, so halving them again gains nothing. */
-    private static final double FULL_SPILL_FACTOR = 2;
+    private static final double MIN_LARGE_MORSEL_ROW_COUNT = 1_000_000;
 
-    /** After a wrong estimate, up to two to the power of this many tasks read each stored partition. */
-    private static final int MAX_GROUP_BITS = 3;
+    /** The part of a worker's shared memory for the saved bytes of one partition, so that it can fetch the next ones meanwhile. */
+    private static final double PARTITION_MEMORY_FRACTION = 0.25;
 
-    private static final int MAX_GROWTH_PARTITION_COUNT = 1024;
+    /** The part of a morsel's memory for the decoded rows of one bucket. The rest is for hash tables and the output. */
+    private static final double BUCKET_MEMORY_FRACTION = 0.75;
 
-    private static final double MIN_GROWTH_PARTITION_ROW_COUNT = 1_000_000;
+    /** The part of a morsel's memory in which it buffers its output. A full buffer becomes one frame for each bucket. */
+    private static final double OUTPUT_BUFFER_FRACTION = 0.5;
 
-    /**
-     * Returns the base 2 logarithm of the partition count for {@code outputs}, of which one task reads the same partitions.
-     * Finer partitions can be merged later.
-     */
-    int getPartitionBits(Estimate... outputs) {
-        return getPartitionBits(
-                Stream.of(outputs).mapToDouble(Estimate::rowCount).sum(),
-                Stream.of(outputs)
-                        .mapToDouble(output -> output.getSize().getSizeBytes())
-                        .sum());
+    private static final double MIN_FRAME_BYTES = 1 << 10;
+
+    /** The rows of a hash table or a sort that fits in the cache. */
+    private static final double CACHED_ROW_COUNT = 24_000;
+
+    /** The cache gets buckets only while their frames have this many rows. Smaller ones cost more bytes and time than it saves. */
+    private static final double MIN_CACHE_FRAME_ROW_COUNT = 400;
+
+    /** Returns the base 2 logarithm of the partition count for {@code rows}, in an output without buckets. */
+    int getPartitionBits(Estimate rows) {
+        return Math.min(getRequiredBits(HashDemand.ofRows(rows)), MAX_PARTITION_BITS);
     }
 
-    /** A task reads all {@code states} of its groups, but holds only one for each group. */
-    int getAggregatePartitionBits(Estimate states, double groupCount) {
-        double sizeBytes = Math.min(states.rowCount(), CostModel.ESTIMATE_ERROR_FACTOR * groupCount)
-                * states.rowSize().getBytes();
-        return getPartitionBits(states.rowCount(), sizeBytes);
+    /** Returns the base 2 logarithm of the partition count of a hash output. A worker fetches one partition for all of its threads. */
+    int getPartitionBits(HashDemand demand) {
+        double forWorkers =
+                Math.max(MIN_PARTITION_COUNT, Integer.highestOneBit(MAX_PARTITIONS_PER_WORKER * limits.workerCount()));
+        double forMemory = demand.savedBytes() / (limits.sharedMemoryBytes() * PARTITION_MEMORY_FRACTION);
+        return Ints.min(getRequiredBits(demand), toBits(Math.max(forWorkers, forMemory)), MAX_PARTITION_BITS);
     }
 
-    private int getPartitionBits(double rowCount, double sizeBytes) {
+    /** Returns the base 2 logarithm of the buckets of all partitions of a hash output, if {@code morselCount} morsels write {@code output}. */
+    int getHashBits(HashDemand demand, Estimate output, int morselCount) {
+        double runRowCount = Math.min(
+                output.rowCount() / morselCount,
+                limits.taskMemoryBytes()
+                        * OUTPUT_BUFFER_FRACTION
+                        * CostModel.COMPRESSION_RATIO
+                        / output.rowSize().getBytes());
+        double forCache = settings.hashPartitionCount() > 0
+                ? 1
+                : Math.min(demand.tableRowCount() / CACHED_ROW_COUNT, (double)
+                        Long.highestOneBit((long) (runRowCount / MIN_CACHE_FRAME_ROW_COUNT)));
+        return Math.max(getRequiredBits(demand), toBits(forCache));
+    }
+
+    /** Returns the hash bits that the threads and the memory require. Finer buckets can be merged later. */
+    int getRequiredBits(HashDemand demand) {
         if (settings.hashPartitionCount() > 0) {
-            return toPartitionBits(settings.hashPartitionCount());
+            return Math.min(toBits(settings.hashPartitionCount()), MAX_PARTITION_BITS);
         }
-        double forParallelism = Math.clamp(
-                rowCount / TARGET_PARTITION_ROW_COUNT,
-                Math.min(MIN_PARTITION_COUNT, MIN_PARTITIONS_PER_THREAD * limits.width()),
+        int width = limits.width();
+        double forThreads = Math.clamp(
+                demand.rowCount() / TARGET_PARTITION_ROW_COUNT,
+                Math.min(MIN_PARTITION_COUNT, MIN_PARTITIONS_PER_THREAD * width),
+                Math.clamp(MIN_PARTITION_COUNT, MIN_PARTITIONS_PER_THREAD * width, PARTITIONS_PER_THREAD * width));
+        double forLargeStage = Math.min(
                 Math.clamp(
-                        MIN_PARTITION_COUNT,
-                        MIN_PARTITIONS_PER_THREAD * limits.width(),
-                        PARTITIONS_PER_THREAD * limits.width()));
-        double forMemory = sizeBytes / (limits.taskMemoryBytes() * PARTITION_MEMORY_FRACTION);
-        double forFrames =
+                        MAX_GROWTH_MORSEL_COUNT,
+                        LARGE_MORSELS_PER_THREAD * width,
+                        2 * LARGE_MORSELS_PER_THREAD * width),
+                demand.rowCount() / MIN_LARGE_MORSEL_ROW_COUNT);
+        double maxForFrames =
                 Long.highestOneBit((long) (limits.taskMemoryBytes() * OUTPUT_BUFFER_FRACTION / MIN_FRAME_BYTES));
-        double maxCount = Math.min(forFrames, 1 << MAX_PARTITION_BITS);
-        double forGrowth = Math.min(getGrowthPartitionCount(rowCount), maxCount);
-        return toPartitionBits(Doubles.max(
-                forParallelism,
-                forGrowth,
-                forMemory > FULL_SPILL_FACTOR * maxCount ? maxCount / 2 : Math.min(forMemory, maxCount)));
+        double forMemory = demand.sizeBytes() / (limits.taskMemoryBytes() * BUCKET_MEMORY_FRACTION);
+        return toBits(Math.max(forThreads, Math.min(Math.max(forLargeStage, forMemory), maxForFrames)));
     }
 
-    private double getGrowthPartitionCount(double rowCount) {
-        return Doubles.min(
-                (double) GROWTH_FACTOR * PARTITIONS_PER_THREAD * limits.width(),
-                rowCount / MIN_GROWTH_PARTITION_ROW_COUNT,
-                MAX_GROWTH_PARTITION_COUNT);
-    }
-
-    /**
-     * Returns the base 2 logarithm of the number of adjacent partitions that are stored as one, because the session's partition count would
-     * make their blocks small. {@link PartitionTaskPlanner} separates them again if they exceed a task's size.
-     */
-    int getGroupBits(Estimate output, int partitionBits, int taskCount) {
-        if (settings.hashPartitionCount() == 0) {
-            return 0;
-        }
-        double savedBytes = CostModel.estimateSavedBytes(output);
-        int storedBits = toPartitionBits(Doubles.max(
-                MIN_PARTITION_COUNT,
-                2.0 * PARTITIONS_PER_THREAD * limits.width(),
-                savedBytes / taskCount / MIN_SMALL_BLOCK_BYTES,
-                savedBytes / new StageShapes(limits, settings).getMaxPartitionBytes()));
-        return Math.clamp((long) partitionBits - storedBits, 0, MAX_GROUP_BITS);
-    }
-
-    private static int toPartitionBits(double partitionCount) {
+    private static int toBits(double count) {
         return Math.clamp(
-                Long.SIZE - Long.numberOfLeadingZeros((long) Math.ceil(partitionCount) - 1), 1, MAX_PARTITION_BITS);
+                Long.SIZE - Long.numberOfLeadingZeros(Math.max(1, (long) Math.ceil(count)) - 1), 1, MAX_HASH_BITS);
     }
 
     /** Returns the number of ranges for hot window partitions. A task has several, because it also sorts their neighbors. */

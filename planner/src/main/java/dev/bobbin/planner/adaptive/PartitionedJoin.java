@@ -146,7 +146,7 @@ record PartitionedJoin(StepBuilder step, Join join) {
         return step.addHashStage(
                 probe,
                 getLeftColumns(keys),
-                step.getPartitionCounts().getPartitionBits(probe.estimate(), build),
+                HashDemand.ofJoin(probe.estimate(), build),
                 canSpreadNulls(keys) && join.type() != JoinType.LEFT);
     }
 
@@ -154,7 +154,7 @@ record PartitionedJoin(StepBuilder step, Join join) {
         return step.addHashStage(
                 build,
                 getRightColumns(keys),
-                step.getPartitionCounts().getPartitionBits(probe, build.estimate()),
+                HashDemand.ofJoin(probe, build.estimate()),
                 canSpreadNulls(keys) && join.type() != JoinType.RIGHT);
     }
 

@@ -25,7 +25,7 @@ public record RemainingPlan(
         List<StageSummary> stages,
         int overflowCount) {
     private static final StageSummary ABANDONED_STAGE =
-            new StageSummary(new StageOutput.Single(), 0, 0, false, false, RowSize.of(List.of()), Map.of(), null);
+            new StageSummary(new StageOutput.Single(), 0, false, false, RowSize.of(List.of()), Map.of(), null);
 
     /** Returns this plan for a query that has {@code stageCount} stages, including those of its abandoned steps. */
     public RemainingPlan withOverflows(int newOverflowCount, int stageCount) {
@@ -43,7 +43,6 @@ public record RemainingPlan(
     /**
      * The properties of a stage that later steps need.
      *
-     * @param groupBits the further hash bits by which consumers may divide each stored partition
      * @param gathered whether one task must read all of the output
      * @param filtered whether a predicate removed rows, so that the output's keys may make a useful runtime filter
      * @param codedColumns see {@link ValueCodes#chooseCodedColumns}
@@ -52,14 +51,13 @@ public record RemainingPlan(
     public record StageSummary(
             StageOutput output,
             int morselCount,
-            int groupBits,
             boolean gathered,
             boolean filtered,
             RowSize rowSize,
             Map<Integer, String> codedColumns,
             @Nullable SavedFilter savedFilter) {
         StageSummary withSavedFilter(SavedFilter filter) {
-            return new StageSummary(output, morselCount, groupBits, gathered, filtered, rowSize, codedColumns, filter);
+            return new StageSummary(output, morselCount, gathered, filtered, rowSize, codedColumns, filter);
         }
     }
 

@@ -51,7 +51,7 @@ final class SliceDivider {
                     partition + 1,
                     range.sizeBytes(),
                     new ExchangeSlice.Offsets(startOffset, offset),
-                    slice.filter()));
+                    slice.buckets()));
         }
         return parts;
     }

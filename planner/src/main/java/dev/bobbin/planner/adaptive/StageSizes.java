@@ -48,16 +48,11 @@ record StageSizes(List<StageSummary> summaries, SavedStages savedStages) {
         return getSummary(stageId).output().getPartitionCount();
     }
 
-    /** Returns the bytes of {@code partitionCount} equal ranges of the stage's partitions. The parts of one stored partition are assumed to be equal. */
+    /** Returns the bytes of {@code partitionCount} equal ranges of the stage's partitions. */
     long[] getPartitionSizesBytes(int stageId, int partitionCount) {
         long[] fineSizes = savedStages.getPartitionSizesBytes(stageId);
         int factor = getPartitionCount(stageId) / partitionCount;
         long[] sizes = new long[partitionCount];
-        if (factor == 0) {
-            int partCount = partitionCount / getPartitionCount(stageId);
-            Arrays.setAll(sizes, part -> fineSizes[part / partCount] / partCount);
-            return sizes;
-        }
         for (int partition = 0; partition < partitionCount * factor; partition++) {
             sizes[partition / factor] += fineSizes[partition];
         }

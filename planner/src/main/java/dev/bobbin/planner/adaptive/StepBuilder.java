@@ -85,7 +85,7 @@ final class StepBuilder {
     /** Returns the partitions of the pipeline's inputs that exceed the shares of {@code maxShareCount} threads. */
     List<Integer> findHotPartitions(Pipeline pipeline, double maxShareCount) {
         return pipeline.source() instanceof TaskSource.Partitions partitions && !costs.fitsOneTask(pipeline.estimate())
-                ? new PartitionTaskPlanner(partitions, sizes, shapes.getMaxPartitionBytes())
+                ? new PartitionTaskPlanner(partitions.inputs(), sizes, inputs.limits())
                         .findHotPartitions(pipeline.estimate().work(), maxShareCount, costs)
                 : List.of();
     }
@@ -184,7 +184,7 @@ final class StepBuilder {
     }
 
     ExchangeRead addHashStage(Pipeline pipeline, List<Integer> keys, boolean spreadNulls) {
-        return addHashStage(pipeline, keys, partitionCounts.getPartitionBits(pipeline.estimate()), spreadNulls);
+        return addHashStage(pipeline, keys, HashDemand.ofRows(pipeline.estimate()), spreadNulls);
     }
 
     /** Records that {@code pipeline} returns exactly the rows of {@code subtree}, a node of the remaining plan. */
@@ -192,17 +192,17 @@ final class StepBuilder {
         subtrees.put(pipeline, subtree);
     }
 
-    /** Adds a stage with {@code partitionBits}. Equal subtrees share one. */
-    ExchangeRead addHashStage(Pipeline pipeline, List<Integer> keys, int partitionBits, boolean spreadNulls) {
-        return getOrAddHashStage(pipeline, keys, partitionBits, spreadNulls, false);
+    /** Adds a stage whose consumer has {@code demand}. Equal subtrees share one. */
+    ExchangeRead addHashStage(Pipeline pipeline, List<Integer> keys, HashDemand demand, boolean spreadNulls) {
+        return getOrAddHashStage(pipeline, keys, demand, spreadNulls, false);
     }
 
     private ExchangeRead getOrAddHashStage(
-            Pipeline pipeline, List<Integer> keys, int partitionBits, boolean spreadNulls, boolean sampled) {
+            Pipeline pipeline, List<Integer> keys, HashDemand demand, boolean spreadNulls, boolean sampled) {
         Supplier<ExchangeRead> addition = () -> addHashStage(
                 pipeline,
                 keys,
-                partitionBits,
+                demand,
                 spreadNulls,
                 taskCount -> sampled ? getTaskSampleRowCount(pipeline, taskCount) : 0);
         PlanNode subtree = subtrees.get(pipeline);
@@ -215,19 +215,22 @@ final class StepBuilder {
     private ExchangeRead addHashStage(
             Pipeline pipeline,
             List<Integer> keys,
-            int partitionBits,
+            HashDemand demand,
             boolean spreadNulls,
             IntUnaryOperator sampleSizeByTaskCount) {
         return addStage(
                 pipeline,
-                1 << partitionBits,
+                1 << partitionCounts.getRequiredBits(demand),
                 taskCount -> {
                     int sampleRowCount = sampleSizeByTaskCount.applyAsInt(taskCount);
-                    // The readers of a sampled stage select stored partitions, which they cannot divide.
-                    int groupBits = sampleRowCount > 0
-                            ? 0
-                            : partitionCounts.getGroupBits(pipeline.estimate(), partitionBits, taskCount);
-                    return new StageOutput.Hash(keys, partitionBits - groupBits, spreadNulls, sampleRowCount);
+                    // The consumer of a sampled stage finds its frequent keys by the sizes of its partitions, so those
+                    // follow the threads.
+                    int partitionBits = sampleRowCount > 0
+                            ? partitionCounts.getPartitionBits(pipeline.estimate())
+                            : partitionCounts.getPartitionBits(demand);
+                    int hashBits = partitionCounts.getHashBits(demand, pipeline.estimate(), taskCount);
+                    return new StageOutput.Hash(
+                            keys, partitionBits, hashBits - partitionBits, spreadNulls, sampleRowCount);
                 },
                 false);
     }
@@ -244,7 +247,7 @@ final class StepBuilder {
 
     /** Adds a stage that keeps the rows of equal {@code keys} together, and also saves a sample. */
     ExchangeRead addSampledHashStage(Pipeline pipeline, List<Integer> keys) {
-        return getOrAddHashStage(pipeline, keys, partitionCounts.getPartitionBits(pipeline.estimate()), false, true);
+        return getOrAddHashStage(pipeline, keys, HashDemand.ofRows(pipeline.estimate()), false, true);
     }
 
     private int getTaskSampleRowCount(Pipeline pipeline, int taskCount) {
@@ -293,10 +296,6 @@ final class StepBuilder {
                 shapes.getTaskBudget(
                         pipeline.estimate(), partitionCount, inputs.limits().width()));
         StageOutput output = outputByTaskCount.apply(tasks.size());
-        int groupBits =
-                output instanceof StageOutput.Hash hash && inputs.settings().hashPartitionCount() > 0
-                        ? Integer.numberOfTrailingZeros(partitionCount) - hash.partitionBits()
-                        : 0;
         Map<Integer, String> codedColumns = inputs.valueCodes().chooseCodedColumns(pipeline, output, sizes);
         Fragment fragment = new FragmentAssembler(sharedPipelines, taskPlanner, inputs, sizes)
                 .assemble(pipeline, codedColumns, output, tasks);
@@ -324,7 +323,6 @@ final class StepBuilder {
         summaries.add(new StageSummary(
                 output,
                 tasks.size(),
-                groupBits,
                 gathered,
                 pipeline.estimate().filtered(),
                 pipeline.estimate().rowSize(),

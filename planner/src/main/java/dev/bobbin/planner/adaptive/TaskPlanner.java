@@ -60,7 +60,7 @@ final class TaskPlanner {
                 TaskWaves waves = planPartitionWaves(pipeline, budget);
                 yield waves.getTaskCount() == 1
                         ? List.of(readAll(partitions))
-                        : new PartitionTaskPlanner(partitions, sizes, shapes.getMaxPartitionBytes()).planTasks(waves);
+                        : new PartitionTaskPlanner(partitions.inputs(), sizes, shapes.limits()).planTasks(waves);
             }
             case TaskSource.Branches union -> planBranchTasks(union, budget);
             case TaskSource.Buckets buckets -> planBucketTasks(buckets, planPartitionWaves(pipeline, budget));
@@ -154,10 +154,10 @@ final class TaskPlanner {
                         inputId));
     }
 
-    /** Each bit of a filter halves the count, which is exact in floating point. */
+    /** A bucket is a power-of-two fraction of a partition, so the result is exact in floating point. */
     private static double countBytes(ExchangeSlice slice) {
-        ExchangeSlice.HashFilter filter = slice.filter();
-        return Math.scalb((double) slice.sizeBytes(), filter == null ? 0 : -Long.bitCount(filter.mask()));
+        ExchangeSlice.Buckets buckets = slice.buckets();
+        return slice.sizeBytes() * (buckets == null ? 1 : buckets.fraction());
     }
 
     /** Returns the inputs of one task that reads all of {@code source}. */
@@ -276,12 +276,10 @@ final class TaskPlanner {
     }
 
     private List<TaskInputs> planRangeTasks(TaskSource.SomePartitions source, TaskWaves waves) {
-        PartitionRange range = source.range();
-        long[] partitionSizes = sizes.savedStages().getPartitionSizesBytes(source.stageId());
-        return waves.assignUnits(Arrays.copyOfRange(partitionSizes, range.start(), range.end())).stream()
-                .map(part -> readSlice(
-                        source.inputId(),
-                        new ExchangeSlice(range.start() + part.start(), range.start() + part.end(), part.sizeBytes())))
-                .toList();
+        return new PartitionTaskPlanner(
+                        List.of(new TaskSource.PartitionedInput(source.inputId(), source.stageId(), false)),
+                        sizes,
+                        shapes.limits())
+                .planTasks(waves, source.range().start(), source.range().end());
     }
 }

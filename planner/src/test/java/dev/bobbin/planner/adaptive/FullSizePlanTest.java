@@ -58,6 +58,25 @@ class FullSizePlanTest {
         assertThat(stages.getFirst().tasks()).hasSizeGreaterThan(8 * 250 * THREADS_PER_WORKER);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 32, 64})
+    void firstJoinOfEightTerabytesHasEightMorselsForEachThread(int threadCount) {
+        long taskMemoryBytes = 800L << 20;
+        PlanningLimits limits =
+                new PlanningLimits(250 * threadCount, 250, taskMemoryBytes, taskMemoryBytes * threadCount / 2);
+        double estimatedBytes = planStages(THREE_TABLE_JOIN, 150_000, 1, limits).stream()
+                .mapToDouble(Stage::estimatedOutputBytes)
+                .sum();
+
+        List<Stage> stages = planStages(THREE_TABLE_JOIN, 150_000, 8 * TERABYTE / estimatedBytes, limits);
+
+        Stage join = stages.get(2);
+        assertThat(join.inputStageIds()).containsExactly(0, 1);
+        assertThat(join.tasks().size()).isGreaterThanOrEqualTo(8 * limits.width());
+        assertThat(stages.getFirst().fragment().output().getPartitionCount())
+                .isBetween(8 * 250, threadCount == 4 ? 1 << 14 : 1 << 12);
+    }
+
     @Test
     void joinOfFiftyGigabytesHasFewMorsels() {
         List<Stage> stages = planStages(THREE_TABLE_JOIN, 800, 1);
@@ -138,12 +157,18 @@ class FullSizePlanTest {
     }
 
     private static List<Stage> planStages(String sql, int scale, double savedToEstimatedRatio, int workerCount) {
+        return planStages(
+                sql,
+                scale,
+                savedToEstimatedRatio,
+                new PlanningLimits(THREADS_PER_WORKER * workerCount, workerCount, 400L << 20, 1600L << 20));
+    }
+
+    private static List<Stage> planStages(String sql, int scale, double savedToEstimatedRatio, PlanningLimits limits) {
         Session session = Session.of("test", "freight", "sf" + scale, 0);
         Planner planner = new Planner(CatalogLoader.load(Configuration.of(Map.of())));
-        AdaptivePlanner.Start start = AdaptivePlanner.start(
-                (PlannedStatement.Query) planner.plan(sql, session),
-                session,
-                new PlanningLimits(THREADS_PER_WORKER * workerCount, workerCount, 400L << 20, 1600L << 20));
+        AdaptivePlanner.Start start =
+                AdaptivePlanner.start((PlannedStatement.Query) planner.plan(sql, session), session, limits);
         SyntheticStages saved = new SyntheticStages();
         List<Stage> stages = new ArrayList<>();
         for (RemainingPlan plan = start.remainingPlan(); plan != null; ) {

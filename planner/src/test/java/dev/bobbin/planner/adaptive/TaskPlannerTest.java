@@ -68,8 +68,7 @@ class TaskPlannerTest {
                         new PlanningLimits(THREAD_COUNT, 18, 256 * MEGABYTE, 512 * MEGABYTE),
                         new StageSettings(256 * MEGABYTE, false, 0, JoinDistribution.AUTOMATIC)),
                 new StageSizes(
-                        List.of(new StageSummary(
-                                output, PRODUCER_COUNT, 0, false, false, rows.rowSize(), Map.of(), null)),
+                        List.of(new StageSummary(output, PRODUCER_COUNT, false, false, rows.rowSize(), Map.of(), null)),
                         stages));
         return planner.planTasks(
                 new Pipeline(

@@ -16,7 +16,6 @@ public final class ExchangeSource extends BlockSource {
     private static final int BYTES_PER_REPORT = 16 << 10;
 
     private final int stageId;
-    private final int columnCount;
     private final TaskEnvironment environment;
     private final DoubleConsumer progressListener;
     private final SliceBlocks reader;
@@ -28,7 +27,6 @@ public final class ExchangeSource extends BlockSource {
             ExchangeRead read, SliceBlocks reader, TaskEnvironment environment, DoubleConsumer progressListener) {
         super(read.savedTypes(), read.outputColumns());
         stageId = read.stageId();
-        columnCount = read.savedTypes().size();
         this.environment = environment;
         this.progressListener = progressListener;
         this.reader = reader;
@@ -47,8 +45,7 @@ public final class ExchangeSource extends BlockSource {
             progressListener.accept(1);
             return null;
         }
-        FrameRange range =
-                FrameRange.select(next.block().data(), columnCount, next.getStart(slice), next.getEnd(slice));
+        FrameRange range = FrameRange.select(next.block().data(), next.getStart(slice), next.getEnd(slice));
         expectedRowCount += next.block().rowCount() - range.omittedRowCount();
         long overlapBytes = next.getOverlapBytes(slice);
         readBytes += overlapBytes;

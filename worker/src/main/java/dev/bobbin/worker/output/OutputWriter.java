@@ -3,7 +3,7 @@ package dev.bobbin.worker.output;
 import dev.bobbin.core.vector.Batch;
 
 /** Encodes the rows of one attempt as runs. */
-interface OutputWriter extends AutoCloseable {
+interface OutputWriter {
     void add(Batch batch);
 
     /** Reports the memory that the task's operators now hold. It is never called during another call. */
@@ -11,8 +11,4 @@ interface OutputWriter extends AutoCloseable {
 
     /** Writes what remains, and returns the object's partition count. */
     int finish();
-
-    /** Deletes temporary files. */
-    @Override
-    default void close() {}
 }

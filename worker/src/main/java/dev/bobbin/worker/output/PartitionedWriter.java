@@ -4,7 +4,6 @@ import dev.bobbin.core.codec.RunBuffer;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
-import dev.bobbin.execution.task.SpillSpace;
 import dev.bobbin.plan.stage.StageOutput;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -12,62 +11,53 @@ import java.util.function.BiConsumer;
 /** Writes the output of a stage that another stage reads. Each full buffer becomes one run of ascending partitions. */
 final class PartitionedWriter implements OutputWriter {
     /** About one frame, so that a task sends its first runs while it computes. Later runs grow, to keep a long task's runs few. */
-    private static final long FIRST_BUFFER_BYTES_PER_PARTITION = 64 << 10;
+    private static final long FIRST_BUFFER_BYTES_PER_BUCKET = 64 << 10;
 
     private static final double BUFFER_GROWTH_FACTOR = 1.15;
     private static final long MIN_BUFFER_BYTES = 4 << 20;
-
-    /** A full buffer with less for each partition is merged with the following ones on the local disk. */
-    private static final long MIN_STREAMED_BYTES_PER_PARTITION = 16 << 10;
 
     private final int partitionCount;
     private final BiConsumer<Batch, int[]> partitioner;
     private final long maxBufferBytes;
     private final long taskMemoryBytes;
     private final RunBuffer buffer;
-    private final BlockMerger merger;
     private final BlockSink sink;
 
     private long targetBufferBytes;
     private long operatorBytes;
     private int[] partitions = new int[0];
 
-    /** Creates a writer. {@code partitioner} writes each row's partition to an array that is zero at first, as {@code output} specifies. */
+    /** Creates a writer. {@code partitioner} writes each row's bucket to an array that is zero at first, as {@code output} specifies. */
     PartitionedWriter(
             List<Type> types,
             StageOutput output,
-            int partitionCount,
+            int bucketCount,
             BiConsumer<Batch, int[]> partitioner,
             long taskMemoryBytes,
-            SpillSpace spillSpace,
             BlockSink sink) {
-        this.partitionCount = partitionCount;
+        int bucketBits = output instanceof StageOutput.Hash hash ? hash.bucketBits() : 0;
+        partitionCount = bucketCount >>> bucketBits;
         this.partitioner = partitioner;
         this.sink = sink;
         this.taskMemoryBytes = taskMemoryBytes;
-        targetBufferBytes = Math.max(MIN_BUFFER_BYTES, partitionCount * FIRST_BUFFER_BYTES_PER_PARTITION);
+        targetBufferBytes = Math.max(MIN_BUFFER_BYTES, bucketCount * FIRST_BUFFER_BYTES_PER_BUCKET);
         maxBufferBytes = Math.min(getAvailableBytes(), 4 * targetBufferBytes);
         long expectedBytes = Math.min(taskMemoryBytes / 4, maxBufferBytes);
         buffer = switch (output) {
             case StageOutput.Hash hash ->
-                new RunBuffer(types, hash.keys(), hash.partitionBits(), partitionCount, expectedBytes);
+                new RunBuffer(types, hash.keys(), hash.getHashBits(), bucketBits, partitionCount, expectedBytes);
             case StageOutput.WindowRanges ranges ->
-                new RunBuffer(types, ranges.partitionKeys(), 0, partitionCount, expectedBytes);
-            default -> new RunBuffer(types, List.of(), 0, partitionCount, expectedBytes);
+                new RunBuffer(types, ranges.partitionKeys(), 0, 0, partitionCount, expectedBytes);
+            default -> new RunBuffer(types, List.of(), 0, 0, partitionCount, expectedBytes);
         };
-        merger = new BlockMerger(partitionCount, maxBufferBytes, spillSpace, sink);
     }
 
     @Override
     public void add(Batch batch) {
         partitions = Buffers.ensureLength(partitions, batch.rowCount());
         partitioner.accept(batch, partitions);
-        add(batch, partitions);
-    }
-
-    void add(Batch batch, int[] rowPartitions) {
         writeRunIfFull();
-        buffer.add(batch, rowPartitions, getRunSink());
+        buffer.add(batch, partitions, sink);
     }
 
     @Override
@@ -86,24 +76,14 @@ final class PartitionedWriter implements OutputWriter {
 
     private void writeRunIfFull() {
         if (buffer.isFull(Math.min(targetBufferBytes, getAvailableBytes()))) {
-            buffer.writeRun(getRunSink());
+            buffer.writeRun(sink);
             targetBufferBytes = Math.min(maxBufferBytes, (long) (targetBufferBytes * BUFFER_GROWTH_FACTOR));
         }
     }
 
-    private BlockSink getRunSink() {
-        return maxBufferBytes < MIN_STREAMED_BYTES_PER_PARTITION * partitionCount ? merger : sink;
-    }
-
     @Override
     public int finish() {
-        buffer.writeRun(merger.hasBlocks() ? merger : sink);
-        merger.flush();
+        buffer.writeRun(sink);
         return partitionCount;
-    }
-
-    @Override
-    public void close() {
-        merger.close();
     }
 }

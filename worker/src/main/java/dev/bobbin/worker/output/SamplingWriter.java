@@ -3,7 +3,6 @@ package dev.bobbin.worker.output;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchBuilder;
-import dev.bobbin.execution.task.SpillSpace;
 import dev.bobbin.plan.stage.StageOutput;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -13,7 +12,6 @@ import java.util.stream.IntStream;
 final class SamplingWriter implements OutputWriter {
     private final List<Type> types;
     private final long taskMemoryBytes;
-    private final SpillSpace spillSpace;
     private final BlockSink sink;
     private final int maxSampleRowCount;
     private final long maxSampleBytes;
@@ -29,15 +27,13 @@ final class SamplingWriter implements OutputWriter {
             BiConsumer<Batch, int[]> partitioner,
             int maxSampleRowCount,
             long taskMemoryBytes,
-            SpillSpace spillSpace,
             BlockSink sink) {
         this.taskMemoryBytes = taskMemoryBytes;
-        this.spillSpace = spillSpace;
         this.sink = sink;
         this.types = types;
         this.maxSampleRowCount = maxSampleRowCount;
         maxSampleBytes = Math.min(taskMemoryBytes / 8, 1024L * maxSampleRowCount);
-        writer = new PartitionedWriter(types, output, partitionCount, partitioner, taskMemoryBytes, spillSpace, sink);
+        writer = new PartitionedWriter(types, output, partitionCount, partitioner, taskMemoryBytes, sink);
         sample = new BatchBuilder(types, 0);
     }
 
@@ -71,23 +67,16 @@ final class SamplingWriter implements OutputWriter {
     @Override
     public int finish() {
         int partitionCount = writer.finish();
-        try (OutputWriter sampleWriter = new PartitionedWriter(
+        OutputWriter sampleWriter = new PartitionedWriter(
                 types,
                 new StageOutput.Single(),
                 1,
                 (_, _) -> {},
                 taskMemoryBytes,
-                spillSpace,
-                (_, blockRowCount, data) -> sink.accept(partitionCount, blockRowCount, data))) {
-            if (sample.getRowCount() > 0) {
-                sampleWriter.add(sample.build());
-            }
-            return partitionCount + sampleWriter.finish();
+                (_, blockRowCount, data) -> sink.accept(partitionCount, blockRowCount, data));
+        if (sample.getRowCount() > 0) {
+            sampleWriter.add(sample.build());
         }
-    }
-
-    @Override
-    public void close() {
-        writer.close();
+        return partitionCount + sampleWriter.finish();
     }
 }

@@ -17,8 +17,8 @@ public record TaskRunner(Fragment fragment, StageExecution execution) {
     public record Result(int partitionCount, List<OperatorStatistics> operators) {}
 
     public Result run(TaskInputs inputs, TaskEnvironment environment, BlockSink sink) {
-        try (OutputWriter writer = createWriter(environment, sink);
-                TaskOutput source = execution.openTask(inputs, environment)) {
+        OutputWriter writer = createWriter(environment, sink);
+        try (TaskOutput source = execution.openTask(inputs, environment)) {
             source.setMemoryListener(writer::setOperatorBytes);
             for (Batch batch = source.next(); batch != null; batch = source.next()) {
                 writer.add(batch);
@@ -34,14 +34,7 @@ public record TaskRunner(Fragment fragment, StageExecution execution) {
         List<Type> types = fragment.root().getOutputTypes();
         return switch (fragment.output()) {
             case StageOutput.Single _ ->
-                new PartitionedWriter(
-                        types,
-                        fragment.output(),
-                        1,
-                        (_, _) -> {},
-                        fragment.taskMemoryBytes(),
-                        environment.getSpillSpace(),
-                        sink);
+                new PartitionedWriter(types, fragment.output(), 1, (_, _) -> {}, fragment.taskMemoryBytes(), sink);
             case StageOutput.Hash hash
             when hash.sampleRowCount() > 0 -> {
                 Partitioner partitioner = execution.createPartitioner(environment);
@@ -52,7 +45,6 @@ public record TaskRunner(Fragment fragment, StageExecution execution) {
                         partitioner::assignPartitions,
                         hash.sampleRowCount(),
                         fragment.taskMemoryBytes(),
-                        environment.getSpillSpace(),
                         sink);
             }
             case StageOutput.Hash _, StageOutput.Quantiles _ -> {
@@ -63,7 +55,6 @@ public record TaskRunner(Fragment fragment, StageExecution execution) {
                         partitioner.getPartitionCount(),
                         partitioner::assignPartitions,
                         fragment.taskMemoryBytes(),
-                        environment.getSpillSpace(),
                         sink);
             }
             case StageOutput.Sampled sampled ->
@@ -74,7 +65,6 @@ public record TaskRunner(Fragment fragment, StageExecution execution) {
                         (_, _) -> {},
                         sampled.sampleRowCount(),
                         fragment.taskMemoryBytes(),
-                        environment.getSpillSpace(),
                         sink);
             case StageOutput.Result _ -> new ResultWriter(types, sink);
         };

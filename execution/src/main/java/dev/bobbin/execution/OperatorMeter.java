@@ -7,23 +7,28 @@ import dev.bobbin.execution.operator.Sources;
 import dev.bobbin.execution.task.OperatorContext;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the rows and the time of one plan node, and passes a yield point for each batch. */
-final class MeasuredSource implements BatchSource {
+/** Counts the rows and the time of one plan node, however often it is opened, and passes a yield point for each batch. */
+final class OperatorMeter {
     private final int nodeIndex;
     private final OperatorContext context;
-    private final BatchSource source;
     private long rowCount;
     private long wallNanos;
 
-    MeasuredSource(int nodeIndex, OperatorContext context, BatchSource source) {
+    OperatorMeter(int nodeIndex, OperatorContext context) {
         this.nodeIndex = nodeIndex;
         this.context = context;
-        // This wrapper closes the operator at its end, and then drops its reference.
-        this.source = Sources.generate(source::next, source::close);
     }
 
-    @Override
-    public @Nullable Batch next() {
+    OperatorContext getContext() {
+        return context;
+    }
+
+    /** The returned source closes {@code source} at its end, and then drops its reference. */
+    BatchSource measureSource(BatchSource source) {
+        return Sources.generate(() -> measureNext(source), source::close);
+    }
+
+    private @Nullable Batch measureNext(BatchSource source) {
         context.yieldIfNeeded();
         long startNanos = System.nanoTime();
         Batch batch = source.next();
@@ -35,10 +40,5 @@ final class MeasuredSource implements BatchSource {
     OperatorStatistics getStatistics() {
         return new OperatorStatistics(
                 nodeIndex, rowCount, wallNanos, context.getPeakBytes(), context.getSpilledBytes());
-    }
-
-    @Override
-    public void close() {
-        source.close();
     }
 }
