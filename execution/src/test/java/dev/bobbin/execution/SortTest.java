@@ -2,6 +2,7 @@ package dev.bobbin.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.node.Sort;
 import dev.bobbin.plan.node.SortKey;
@@ -46,6 +47,31 @@ class SortTest {
         assertThat(stage.run(sort, 1 << 20))
                 .isEqualTo(TestRows.ofSequence(199_999, -1, 2).rows());
         assertThat(stage.getSpilledBytes()).isZero();
+    }
+
+    /** The limit's rows alone exceed the memory. In random order, about a sixth of all rows are among the best when they arrive. */
+    @Test
+    void topRowsWithLongValuesSpillOnlyCandidates() {
+        Random random = new Random(1);
+        TestRows table = new TestRows(
+                List.of(SimpleType.BIGINT, SimpleType.VARBINARY),
+                Stream.generate(() -> {
+                            byte[] payload = new byte[1000];
+                            random.nextBytes(payload);
+                            return List.<Value>of(Value.of(random.nextInt(5000)), new Value.BytesValue(payload));
+                        })
+                        .limit(50_000)
+                        .toList());
+        List<SortKey> keys = List.of(new SortKey(0, true, false));
+        TestStage stage = new TestStage();
+
+        TestRows.assertSameOrder(
+                stage.run(new Sort(stage.addExchange(table), keys, 2000L), 2 << 20),
+                table.sortRowNumbers(keys).stream()
+                        .limit(2000)
+                        .map(table.rows()::get)
+                        .toList());
+        assertThat(stage.getSpilledBytes()).isBetween(2_000_000L, 25_000_000L);
     }
 
     @Property(tries = 60, seed = "2", shrinking = ShrinkingMode.OFF)

@@ -2,12 +2,12 @@ package dev.bobbin.execution.sort;
 
 import com.google.common.collect.Lists;
 import dev.bobbin.core.vector.Batch;
-import dev.bobbin.core.vector.BatchBuilder;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.VectorBuilder;
 import dev.bobbin.execution.buffer.RowBuffer;
 import dev.bobbin.execution.hash.RowStore;
 import dev.bobbin.execution.operator.BatchFilter;
+import dev.bobbin.execution.operator.BatchSizeLimiter;
 import dev.bobbin.execution.operator.LimitOperator;
 import dev.bobbin.execution.operator.Sources;
 import dev.bobbin.execution.task.OperatorContext;
@@ -28,6 +28,9 @@ public final class ExternalSorter {
     private List<RowBuffer> runs = new ArrayList<>();
     private RowStore buffer;
     private @Nullable BatchFilter thresholdFilter;
+
+    /** Null without a limit, and once the keys alone are too large. */
+    private @Nullable SpilledKeys spilledKeys;
 
     /** {@code memory} is a share of its own. */
     public ExternalSorter(RowOrder order, long limit, OperatorContext memory) {
@@ -53,6 +56,7 @@ public final class ExternalSorter {
         buffer.reset();
         runs = new ArrayList<>();
         thresholdFilter = null;
+        spilledKeys = limit < Integer.MAX_VALUE ? new SpilledKeys(order, limit, memory::yieldIfNeeded) : null;
         memory.setUsedBytes(0);
         Sources.drain(input, this::addBatch);
         return finishSort();
@@ -67,7 +71,8 @@ public final class ExternalSorter {
             dropRowsPastLimit();
         }
         memory.setUsedBytes(VectorBuilder.estimateCapacityBytes(buffer.getLogicalSizeBytes())
-                + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount());
+                + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount()
+                + (spilledKeys == null ? 0 : spilledKeys.getSizeBytes()));
     }
 
     private void dropRowsPastLimit() {
@@ -75,26 +80,46 @@ public final class ExternalSorter {
         int count = Math.toIntExact(limit);
         buffer = buffer.createSibling(count);
         buffer.append(rows.gather(sorter.sort(rows), count));
-        Batch threshold = BatchBuilder.copy(order.types(), buffer.build().slice(count - 1, 1));
-        thresholdFilter = new BatchFilter(
-                new TopNThreshold(order, threshold), order.types().size());
+        setThreshold(buffer.build().slice(count - 1, 1).selectColumns(order.getKeyColumns()));
     }
 
+    private void setThreshold(Batch keys) {
+        thresholdFilter =
+                new BatchFilter(new TopNThreshold(order, keys), order.types().size());
+    }
+
+    /** The batches are limited in bytes, since their readers copy them. */
     private BatchSource sortBuffer() {
         Batch rows = buffer.build();
-        return Sources.gather(rows, sorter.sort(rows), (int) Math.min(limit, rows.rowCount()));
+        return BatchSizeLimiter.limit(
+                Sources.gather(rows, sorter.sort(rows), (int) Math.min(limit, rows.rowCount())), order.types());
     }
 
     private void spillRun() {
-        runs.add(RowBuffer.spillAll(sortBuffer(), order.types(), memory));
+        runs.add(RowBuffer.spillAll(Sources.transform(sortBuffer(), this::recordKeys), order.types(), memory));
         buffer.reset();
         memory.setUsedBytes(0);
+    }
+
+    private Batch recordKeys(Batch rows) {
+        SpilledKeys keys = spilledKeys;
+        if (keys != null) {
+            Batch threshold = keys.addRows(rows);
+            if (threshold != null) {
+                setThreshold(threshold);
+            }
+            if (keys.getSizeBytes() > memory.getAvailableBytes() / 4) {
+                spilledKeys = null;
+            }
+        }
+        return rows;
     }
 
     private BatchSource finishSort() {
         if (runs.isEmpty()) {
             return sortBuffer();
         }
+        spilledKeys = null;
         spillRun();
         buffer = buffer.createSibling(0);
         sorter = new RowSorter(order, memory::yieldIfNeeded);
@@ -111,7 +136,8 @@ public final class ExternalSorter {
     }
 
     private BatchSource mergeRuns(List<RowBuffer> group) {
-        return RunMerger.merge(
+        BatchSource merged = RunMerger.merge(
                 order, group.stream().map(RowBuffer::readAndDelete).toList(), memory::yieldIfNeeded);
+        return new LimitOperator(BatchSizeLimiter.limit(merged, order.types()), 0, limit);
     }
 }

@@ -8,9 +8,26 @@ import dev.bobbin.core.vector.Vector;
 import dev.bobbin.plan.node.SortKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** An order of rows that have the column types {@code types}. */
 public record RowOrder(List<Type> types, List<SortKey> keys) {
+    int[] getKeyColumns() {
+        return keys.stream().mapToInt(SortKey::column).toArray();
+    }
+
+    /** Returns the same order for rows that consist of {@link #getKeyColumns}. */
+    RowOrder selectKeys() {
+        return new RowOrder(
+                keys.stream().map(key -> types.get(key.column())).toList(),
+                IntStream.range(0, keys.size())
+                        .mapToObj(index -> new SortKey(
+                                index,
+                                keys.get(index).ascending(),
+                                keys.get(index).nullsFirst()))
+                        .toList());
+    }
+
     public int compare(Batch left, int leftRow, Batch right, int rightRow) {
         return compareFromKey(0, left, leftRow, right, rightRow);
     }

@@ -1,6 +1,7 @@
 package dev.bobbin.execution.sort;
 
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.BatchBuilder;
 import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.functions.expression.RowSelector;
 
@@ -10,20 +11,23 @@ import dev.bobbin.functions.expression.RowSelector;
  */
 final class TopNThreshold implements RowSelector {
     private final RowOrder order;
+    private final int[] keyColumns;
     private final Batch threshold;
     private final long thresholdPrefix;
     private long[] prefixes = new long[1];
 
-    /** {@code threshold} has one row, which stays valid. */
-    TopNThreshold(RowOrder order, Batch threshold) {
-        this.order = order;
-        this.threshold = threshold;
+    /** {@code thresholdKeys} has one row of the key columns of {@code rowOrder}. */
+    TopNThreshold(RowOrder rowOrder, Batch thresholdKeys) {
+        order = rowOrder.selectKeys();
+        keyColumns = rowOrder.getKeyColumns();
+        threshold = BatchBuilder.copy(order.types(), thresholdKeys);
         order.encodePrefixes(threshold, prefixes);
         thresholdPrefix = prefixes[0];
     }
 
     @Override
-    public int select(Batch input, int[] selectedRows) {
+    public int select(Batch rows, int[] selectedRows) {
+        Batch input = rows.selectColumns(keyColumns);
         prefixes = Buffers.ensureLength(prefixes, input.rowCount());
         order.encodePrefixes(input, prefixes);
         int count = 0;

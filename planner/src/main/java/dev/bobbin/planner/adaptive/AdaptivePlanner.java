@@ -4,6 +4,7 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.node.Aggregate;
 import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.PlanNode;
+import dev.bobbin.plan.node.Sort;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.node.TableWrite;
 import dev.bobbin.plan.node.Window;
@@ -12,6 +13,7 @@ import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.planner.adaptive.RemainingPlan.ScanRange;
 import dev.bobbin.planner.cost.Costs;
+import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.statement.PlannedStatement;
 import dev.bobbin.spi.Table;
 import java.util.ArrayList;
@@ -31,6 +33,9 @@ public final class AdaptivePlanner {
     /** Without a join, only a table of this size is sampled for the sizes of its values. */
     private static final double MIN_SAMPLED_ROW_COUNT = 1e8;
 
+    /** Replaces {@link #MIN_SAMPLED_ROW_COUNT} if a sort or a window keeps this many rows. */
+    private static final double MIN_SAMPLED_SORT_ROW_COUNT = 20_000;
+
     public record Start(QueryInputs inputs, RemainingPlan remainingPlan) {}
 
     private AdaptivePlanner() {}
@@ -43,6 +48,11 @@ public final class AdaptivePlanner {
         List<ScanRange> scans = new ArrayList<>();
         SplitCollector collector = new SplitCollector(query.plan().root());
         boolean hasJoin = PlanTrees.streamNodes(query.plan().root()).anyMatch(Join.class::isInstance);
+        boolean sortsRows = PlanTrees.streamNodes(query.plan().root())
+                .anyMatch(node -> node instanceof Window
+                        || (node instanceof Sort sort
+                                && (sort.limit() == null || sort.limit() >= MIN_SAMPLED_SORT_ROW_COUNT)));
+        double minSampledRowCount = sortsRows ? MIN_SAMPLED_SORT_ROW_COUNT : MIN_SAMPLED_ROW_COUNT;
         boolean exchangesRows = hasJoin
                 || PlanTrees.streamNodes(query.plan().root())
                         .anyMatch(node -> node instanceof Window
@@ -57,7 +67,10 @@ public final class AdaptivePlanner {
             return scan.withInputId(inputIds.computeIfAbsent(scan, _ -> {
                 Table table = Objects.requireNonNull(query.tables().get(scan.table()));
                 scans.add(new ScanRange(
-                        splitLists.size(), 0, isFiltered(scan, table), estimateRowSize(scan, table, hasJoin)));
+                        splitLists.size(),
+                        0,
+                        isFiltered(scan, table),
+                        estimateRowSize(scan, table, hasJoin, minSampledRowCount)));
                 if (exchangesRows) {
                     ValueCodes.addValues(scan, table, codedValues);
                 }
@@ -76,12 +89,15 @@ public final class AdaptivePlanner {
                         && !PlanTrees.removesOnlyNulls(scan.filter()));
     }
 
-    private static RowSize estimateRowSize(TableScan scan, Table table, boolean hasJoin) {
-        if (!hasJoin && table.getRowCount() < MIN_SAMPLED_ROW_COUNT) {
-            return RowSize.of(scan.getOutputTypes());
-        }
+    /** A sample of a nested column is slow to read, so only a join, whose ordering has read it already, uses it. */
+    private static RowSize estimateRowSize(TableScan scan, Table table, boolean hasJoin, double minSampledRowCount) {
         return new RowSize(scan.outputColumns().stream()
-                .map(column -> Costs.getValueSizeBytes(table, scan.columns().get(column)))
+                .map(scan.columns()::get)
+                .map(column -> hasJoin
+                                || (table.getRowCount() >= minSampledRowCount
+                                        && !ExpressionProperties.isNested(column.type()))
+                        ? Costs.getValueSizeBytes(table, column)
+                        : Costs.getValueSizeBytes(column.type()))
                 .toList());
     }
 

@@ -77,6 +77,9 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
     /** The usual ratio of decoded to saved bytes. */
     static final double COMPRESSION_RATIO = 2.5;
 
+    /** A row of long values is the work of several rows, however well they compress. */
+    static final double DECODED_BYTES_PER_WORK = 256;
+
     /** The least work for which a task is worth its fixed cost in the log and the spool. */
     static final double MIN_TASK_WORK = 100_000;
 
@@ -133,7 +136,8 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
 
     /** Returns whether one task finishes the work sooner than many tasks and a further stage. */
     boolean fitsOneTask(Estimate estimate) {
-        return estimate.work() <= BOUNDARY_WORK && !exceedsTaskInputSize(estimate.work());
+        return Math.max(estimate.work(), estimate.getSize().getSizeBytes() / DECODED_BYTES_PER_WORK) <= BOUNDARY_WORK
+                && !exceedsTaskInputSize(estimate.work());
     }
 
     /** Returns whether a hot partition would delay its stage by more than the further stages that split it take. */

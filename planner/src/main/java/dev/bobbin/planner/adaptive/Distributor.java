@@ -1,5 +1,6 @@
 package dev.bobbin.planner.adaptive;
 
+import com.google.common.primitives.Doubles;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.plan.node.Aggregate;
 import dev.bobbin.plan.node.BloomFilterWords;
@@ -191,12 +192,17 @@ final class Distributor {
             source = new TaskSource.SomePartitions(inputId, stageId, range.get());
             rowCount = (double) step.getTaskPlanner().readAll(source).estimatedSizeBytes() / savedRowBytes;
         }
+        RowSize rowSize = step.getSizes().getRowSize(read);
         // The size of a range is only an estimate, so the bound is the whole stage.
         Estimate estimate = new Estimate(
                 rowCount,
                 (double) step.getSizes().getRowCount(stageId),
-                step.getSizes().getRowSize(read),
-                rowCount * Math.max(1, savedRowBytes / SAVED_BYTES_PER_WORK),
+                rowSize,
+                rowCount
+                        * Doubles.max(
+                                1,
+                                savedRowBytes / SAVED_BYTES_PER_WORK,
+                                rowSize.getBytes() / CostModel.DECODED_BYTES_PER_WORK),
                 0,
                 summary.filtered());
         Partitioning partitioning = switch (summary.output()) {

@@ -2,7 +2,6 @@ package dev.bobbin.planner.cost;
 
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.FunctionType;
-import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.spi.ColumnStatistics;
@@ -74,11 +73,14 @@ public final class Costs {
         };
     }
 
-    /** Returns the average size of a value of {@code column}. For text it may read a sample of {@code table}. */
+    /** Returns the average size of a value of {@code column}. For text and collections it may read a sample of {@code table}. */
     public static double getValueSizeBytes(TableDescription table, Column column) {
-        return column.type().getRepresentation() == Representation.BYTES
-                ? getStatistics(table, column).averageSizeBytes() + TEXT_OVERHEAD_BYTES
-                : getValueSizeBytes(column.type());
+        return switch (column.type().getRepresentation()) {
+            case BYTES -> getStatistics(table, column).averageSizeBytes() + TEXT_OVERHEAD_BYTES;
+            case ARRAY, MAP, ROW ->
+                Math.max(DEFAULT_NESTED_SIZE_BYTES, getStatistics(table, column).averageSizeBytes());
+            case BOOLEAN, LONG, DOUBLE, INT128 -> getValueSizeBytes(column.type());
+        };
     }
 
     /** Returns whether {@code first} is the better build side of a join with {@code second}. */
