@@ -63,20 +63,17 @@ public final class Selections {
 
     /** Moves the non-negative {@code values} to the front, writes their rows, and returns their count. */
     public static int compactNonNegative(int[] values, int rowCount, int[] rows) {
-        int count = 0;
-        int row = 0;
-        for (int bound = Simd.getLoopBound(rowCount); row < bound; row += INTS.length()) {
-            IntVector lanes = IntVector.fromArray(INTS, values, row);
-            VectorMask<Integer> selected = lanes.compare(VectorOperators.GE, 0);
-            lanes.compress(selected).intoArray(values, count);
-            Simd.LANE_INDEXES.add(row).compress(selected).intoArray(rows, count);
-            count += selected.trueCount();
+        int signs = 0;
+        for (int row = 0; row < rowCount; row++) {
+            signs |= values[row];
         }
-        for (; row < rowCount; row++) {
-            int value = values[row];
-            values[count] = value;
-            rows[count] = row;
-            count += ~value >>> 31;
+        if (signs >= 0) {
+            Buffers.fillSequence(rows, 0, rowCount);
+            return rowCount;
+        }
+        int count = selectNonNegative(values, rowCount, rows);
+        for (int i = 0; i < count; i++) {
+            values[i] = values[rows[i]];
         }
         return count;
     }
