@@ -23,6 +23,12 @@ filter also tests the ranges. An optional filter skips that test.
 
 A bound from a sub-query is a filter of one unbounded range. It comes from the join's `JoinBound`. A bound that fails is null and drops nothing, so the join still raises the error.
 
+## Large sources
+
+From 500,000 rows, a join on `(day, id)` may filter by the dominant key `id` alone, and a still larger one has a saved Bloom filter. With scattered IDs, neither skips a file. `PartitionKeyFilters`
+adds a semi join with the distinct days of the source's scan, whose small runtime filter does. It costs a second scan of one source column. A `MERGE` of 600,000 rows into 2 of 100 partitions
+reads 1.8 of 30 million rows. The first test, with 600,000 IDs, also passed without the rewrite; with a million it fails.
+
 ## Bounds of Iceberg files
 
 The cached splits of a snapshot have no bounds: 16 bytes for each of 50 columns of a million files would be 800 MB. The planner names the columns that a filter may reach, and the
@@ -38,6 +44,5 @@ The first version listed splits for the whole column. It read the right bytes bu
 
 ## Not covered
 
-- A build side whose keys exceed a worker's shared memory gives a saved Bloom filter or none, and neither has ranges. A dominant key also hides the join's other keys. A `MERGE` of a very large source therefore still opens every file.
-  It needs a stage that saves only the ranges.
+- A saved Bloom filter has no ranges, so a very large source prunes only by identity partitions, as above. Other columns need a stage that saves the ranges.
 - Bucket partitions, the manifests' bounds of fields, Delta Lake's logged bounds, and the fields of Hive tables, of directories with declared partition columns, and of tables under a row filter.

@@ -57,8 +57,11 @@ class RuntimePruningTest {
         // last day.
         executeAll(
                 "EXPLAIN SELECT * FROM damaged JOIN events USING (id, day_key, day, created, region, price, amount)");
-        for (List<Value> row : runner.execute(
-                        "SELECT DISTINCT \"$path\" FROM damaged WHERE day_key BETWEEN 1 AND 37", SESSION)
+        deleteFiles("damaged WHERE day_key BETWEEN 1 AND 37");
+    }
+
+    private void deleteFiles(String rows) throws IOException {
+        for (List<Value> row : runner.execute("SELECT DISTINCT \"$path\" FROM " + rows, SESSION)
                 .rows()) {
             Files.delete(Path.of(row.getFirst().toString().replaceFirst("^file:", "")));
         }
@@ -95,6 +98,31 @@ class RuntimePruningTest {
                         .rows());
         assertThatThrownBy(() -> referenceRunner.execute(query.formatted("damaged"), SESSION))
                 .hasMessageContaining(".parquet");
+    }
+
+    @Test
+    void aLargeSourceWithScatteredIdsOpensOnlyItsPartitions() throws IOException {
+        String rows =
+                "SELECT from_big_endian_64(xxhash64(to_big_endian_64(i))) AS id, if(i %% 1000 > 0, i / 300000) AS day, 1 AS amount FROM TABLE(sequence(%d, %d)) t(i)";
+        executeAll(
+                "CREATE TABLE history WITH (partitioning = ARRAY['day']) AS " + rows.formatted(0, 5_999_999),
+                "CREATE TABLE staged AS " + rows.formatted(5_100_000, 6_099_999));
+        List<String> queries = Stream.of("JOIN history h", "LEFT JOIN history h")
+                .map(join ->
+                        "SELECT count(*), count(h.id), sum(h.amount) FROM staged s %s ON h.day = s.day AND h.id = s.id"
+                                .formatted(join))
+                .toList();
+        String merge = """
+MERGE INTO history h USING (SELECT *, row_number() OVER (PARTITION BY id) AS n FROM staged) s ON h.day = s.day AND h.id = s.id
+WHEN MATCHED AND n = 1 THEN UPDATE SET amount = 2 WHEN NOT MATCHED AND s.day IS NOT NULL THEN INSERT VALUES (s.id, s.day, 3)""";
+        executeAll("EXPLAIN " + merge, "EXPLAIN " + queries.getFirst());
+        deleteFiles("history WHERE day < 17");
+
+        assertThat(runner.execute(queries.getFirst(), SESSION).rows())
+                .containsExactly(List.of(Value.of(899_100), Value.of(899_100), Value.of(899_100)));
+        assertThat(runner.execute(queries.getLast(), SESSION).rows())
+                .containsExactly(List.of(Value.of(1_000_000), Value.of(899_100), Value.of(899_100)));
+        assertThat(runner.execute(merge, SESSION).rows()).containsExactly(List.of(Value.of(999_000)));
     }
 
     @Test

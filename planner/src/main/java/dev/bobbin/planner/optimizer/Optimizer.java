@@ -35,6 +35,7 @@ import dev.bobbin.planner.rewrite.LimitPushdown;
 import dev.bobbin.planner.rewrite.NullKeyFilters;
 import dev.bobbin.planner.rewrite.OrderedArrayEnds;
 import dev.bobbin.planner.rewrite.OuterJoinSimplifier;
+import dev.bobbin.planner.rewrite.PartitionKeyFilters;
 import dev.bobbin.planner.rewrite.PartitionableJoins;
 import dev.bobbin.planner.rewrite.PredicatePushdown;
 import dev.bobbin.planner.rewrite.RollupCascade;
@@ -144,6 +145,7 @@ public final class Optimizer {
                 pruning,
                 new Pass("Null key filters", node -> NullKeyFilters.rewrite(node, allocator, estimator)),
                 new Pass("Eager aggregation", node -> EagerAggregation.rewrite(node, allocator, estimator)),
+                new Pass("Partition key filters", new PartitionKeyFilters(allocator, estimator)::rewrite),
                 pruning,
                 new Pass(
                         "Compute push-down",
