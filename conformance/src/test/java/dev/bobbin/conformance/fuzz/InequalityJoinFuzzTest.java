@@ -43,9 +43,10 @@ class InequalityJoinFuzzTest {
                             ? duckDb.findRows(query, false)
                             : Optional.empty();
                     duckDbCaseCount += duckDbRows.isPresent() ? 1 : 0;
-                    // A search for a first match may end before a failing pair.
-                    boolean mayDiffer =
-                            query.sql().contains("EXISTS") && (actual.equals(ERROR) || expected.equals(ERROR));
+                    // A search for a first match may end before a failing pair, and an uncorrelated sub-query may fail
+                    // without an outer row.
+                    boolean mayDiffer = query.sql().matches(".*(EXISTS|\\) IN \\().*")
+                            && (actual.equals(ERROR) || expected.equals(ERROR));
                     if ((!mayDiffer && !actual.equals(expected))
                             || !actual.equals(duckDbRows.orElse(actual))
                             || (outcome.errorName() != null && !EXPECTED_ERRORS.contains(outcome.errorName()))) {

@@ -5,27 +5,20 @@ import static java.util.stream.Collectors.joining;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/**
- * Generates one query that joins the inputs {@code l} and {@code r} by inequalities. Each such condition is generated in braces,
- * so that it can also be written in a form that the planner does not recognize.
- */
+/** Generates one query that joins the inputs {@code l} and {@code r} without an equality, in a tested form and a reference form. */
 final class InequalityQueryGenerator {
     private static final List<FuzzType> ORDERED_TYPES = Arrays.stream(FuzzType.values())
             .filter(FuzzType::hasOrderingOperators)
             .toList();
 
-    private static final Pattern CONDITION = Pattern.compile("\\{(.*?)}");
-    private static final Pattern NEAREST =
-            Pattern.compile("NEAREST \\(FROM (.* r) WHERE (.*)true MATCH (.*)\\)(?= ON true)");
+    private static final Pattern FORMS = Pattern.compile("\\{(.*?)\\|(.*?)}");
 
     private final Choices choices;
     private boolean portable = true;
-
-    /** Replaces the groups of {@link #NEAREST}, whose MATCH clause has only one form. */
-    private String nearestAsLateral = "";
 
     InequalityQueryGenerator(Choices choices) {
         this.choices = choices;
@@ -34,20 +27,27 @@ final class InequalityQueryGenerator {
     /** Returns the query, and an equivalent one that tests every pair of rows. */
     List<FuzzQuery> generateQueries() {
         String sql = generateQuery();
-        return Stream.of(
-                        CONDITION.matcher(sql).replaceAll("($1)"),
-                        NEAREST.matcher(CONDITION.matcher(sql).replaceAll("element_at(ARRAY[$1], 1)"))
-                                .replaceAll(nearestAsLateral))
-                .map(text -> new FuzzQuery(text, false, portable, true))
+        return Stream.of("$1", "$2")
+                .map(form -> new FuzzQuery(FORMS.matcher(sql).replaceAll(form), false, portable, true))
                 .toList();
+    }
+
+    private static String createForms(String tested, String reference) {
+        return "{" + tested + "|" + reference + "}";
+    }
+
+    /** The planner does not recognize the reference form of {@code condition}. */
+    private static String hideCondition(String condition) {
+        return createForms("(" + condition + ")", "element_at(ARRAY[" + condition + "], 1)");
     }
 
     private String generateQuery() {
         String left = generateInput("l");
         String right = generateInput("r");
-        String template = switch (choices.nextInt(3)) {
-            case 0 -> generateAggregation();
-            case 1 -> generateAsOfJoin();
+        String template = switch (choices.nextInt(7)) {
+            case 0, 1 -> generateAggregation();
+            case 2, 3 -> generateAsOfJoin();
+            case 4 -> generateRowIn();
             default -> generateJoin();
         };
         return template.formatted(left, right);
@@ -116,17 +116,20 @@ final class InequalityQueryGenerator {
         String join = choices.pickElement("", "LEFT") + " JOIN ";
         if (choices.isOneIn(4) && (FuzzType.PORTABLE.contains(type) || type == FuzzType.CHAR)) {
             portable = false;
-            nearestAsLateral = "LATERAL (SELECT r.* FROM $1 WHERE $2element_at(ARRAY[$3], 1) ORDER BY " + operand
-                    + (comparison.contains("<") ? " DESC" : "") + " LIMIT 1) r";
-            return "SELECT l.id, " + operand + " FROM %s " + join + "NEAREST (FROM %s WHERE " + keys + "true MATCH "
-                    + match + ") ON true";
+            String order = operand + (comparison.contains("<") ? " DESC" : "");
+            return "SELECT l.id, " + operand + " FROM %1$s " + join
+                    + createForms(
+                            "NEAREST (FROM %2$s WHERE " + keys + "true MATCH " + match + ")",
+                            "LATERAL (SELECT r.* FROM %2$s WHERE " + keys + "element_at(ARRAY[" + match
+                                    + "], 1) ORDER BY " + order + " LIMIT 1) r")
+                    + " ON true";
         }
         String order = operand + (comparison.contains("<") != choices.isOneIn(8) ? " DESC" : "")
                 + choices.createOptional(4, () -> " NULLS FIRST")
                 + choices.createOptional(3, () -> choices.pickElement(", r.a DESC", ", r.text_ NULLS FIRST"))
                 + ", r.id";
         int count = choices.pickElement(List.of(1, 1, 2, 5));
-        String condition = keys + "{" + match + "}";
+        String condition = keys + hideCondition(match);
         if (choices.isOneIn(3)) {
             return "SELECT * FROM (SELECT l.id i, r.id j, r.text_, row_number() OVER (PARTITION BY l.id ORDER BY "
                     + order + ") n FROM %s " + join + "%s ON " + condition + ") WHERE n <= " + count;
@@ -134,6 +137,29 @@ final class InequalityQueryGenerator {
         return "SELECT l.id, s.* FROM %s " + join + "LATERAL (SELECT r.id, r.text_ FROM %s WHERE " + condition
                 + " ORDER BY " + order + choices.createOptional(6, () -> " OFFSET 1") + " LIMIT " + count
                 + ") s ON true" + generateOuterFilter();
+    }
+
+    /** The second form evaluates the comparison of the rows for every pair. */
+    private String generateRowIn() {
+        List<FuzzType> types =
+                Stream.generate(this::chooseType).limit(2 + choices.nextInt(3)).toList();
+        Function<String, String> generateFields = alias -> types.stream()
+                .map(type ->
+                        type == FuzzType.INTEGER && !choices.isOneIn(6) ? alias + ".a" : generateOperand(alias, type))
+                .collect(joining(", "));
+        String left = generateFields.apply("l");
+        String right = generateFields.apply("r");
+        portable = false;
+        String source = choices.isOneIn(4) ? "(SELECT * FROM %1$s LIMIT 1000) l" : "%1$s";
+        String filter = choices.createOptional(3, () -> " WHERE r.a + r.integer_ > 2 AND r.decimal_ < 2");
+        String query = "SELECT l.id, " + choices.pickElement("", "NOT ") + "%3$s FROM " + source;
+        String pairs =
+                "SELECT CASE max(CASE (%s) = f WHEN true THEN 2 WHEN false THEN 0 ELSE 1 END) WHEN 2 THEN true WHEN 1 THEN NULL ELSE false END";
+        return query.replace(
+                "%3$s",
+                createForms(
+                        "((" + left + ") IN (SELECT " + right + " FROM %2$s" + filter + "))",
+                        "(" + pairs.formatted(left) + " FROM (SELECT ROW(" + right + ") f FROM %2$s" + filter + "))"));
     }
 
     private String generateOuterFilter() {
@@ -167,7 +193,7 @@ final class InequalityQueryGenerator {
             case 1 -> generateInterval();
             default -> generateDifference();
         };
-        return range + choices.createOptional(5, () -> " AND {l.id < r.id}");
+        return range + choices.createOptional(5, () -> " AND " + hideCondition("l.id < r.id"));
     }
 
     private String generateInterval() {
@@ -185,11 +211,10 @@ final class InequalityQueryGenerator {
     }
 
     private String addExemption(String comparison) {
-        return "{" + comparison
+        return hideCondition(comparison
                 + choices.createOptional(
                         5,
-                        () -> " OR " + choices.pickElement("l", "r") + choices.pickElement(".a IS NULL", ".boolean_"))
-                + "}";
+                        () -> " OR " + choices.pickElement("l", "r") + choices.pickElement(".a IS NULL", ".boolean_")));
     }
 
     private String generateDifference() {
@@ -202,8 +227,8 @@ final class InequalityQueryGenerator {
         String second = generateOperand(aliases.getLast(), type);
         boolean isNumeric = !type.getSqlType().matches("(date|timestamp).*");
         if (!isNumeric && choices.isOneIn(4)) {
-            return "{%s - %s%sINTERVAL '%s' HOUR}"
-                    .formatted(first, second, chooseComparison(), choices.pickElement("0", "12", "24", "-12"));
+            return hideCondition("%s - %s%sINTERVAL '%s' HOUR"
+                    .formatted(first, second, chooseComparison(), choices.pickElement("0", "12", "24", "-12")));
         }
         String unit = type == FuzzType.DATE
                 ? choices.pickElement("day", "week", "month", "quarter", "year")
@@ -213,9 +238,9 @@ final class InequalityQueryGenerator {
         String limit =
                 choices.pickElement("0", "1", "-1", "12", "1.5", "601", "l.a", "r.decimal_", "r.double_", "l.real_");
         return switch (choices.nextInt(4)) {
-            case 0 -> "{abs(%s)%s%s}".formatted(difference, choices.pickElement(" < ", " <= ", " = "), limit);
-            case 1 -> "{%s >= abs(%s)}".formatted(limit, difference);
-            case 2 -> "{%1$s >= -1} AND {%1$s <= %2$s}".formatted(difference, limit);
+            case 0 -> hideCondition("abs(" + difference + ")" + choices.pickElement(" < ", " <= ", " = ") + limit);
+            case 1 -> hideCondition(limit + " >= abs(" + difference + ")");
+            case 2 -> hideCondition(difference + " >= -1") + " AND " + hideCondition(difference + " <= " + limit);
             default -> addExemption(difference + (choices.isOneIn(5) ? " = " : chooseComparison()) + limit);
         };
     }

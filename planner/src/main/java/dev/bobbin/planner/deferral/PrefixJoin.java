@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.TypeCoercion;
-import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
@@ -198,20 +197,13 @@ record PrefixJoin(
     /** An input with its operand as a column, which is null for a NaN. */
     private record SortedInput(PendingRows rows, ColumnReference operand) {
         static SortedInput create(PendingRows rows, Expression operand, ColumnAllocator allocator) {
-            PendingRows computed = rows;
-            Expression value = operand;
-            if (!(value instanceof ColumnReference)) {
-                value = allocator.allocate(operand.type());
-                computed = rows.computeColumns(
-                        List.of(new Assignment((ColumnReference) value, operand)), _ -> true, allocator);
+            Expression value = Calls.convertNanToNull(operand);
+            if (value instanceof ColumnReference column) {
+                return new SortedInput(rows, column);
             }
-            if (!Types.hasNan(value.type())) {
-                return new SortedInput(computed, (ColumnReference) value);
-            }
-            Assignment number = new Assignment(
-                    allocator.allocate(value.type()),
-                    Calls.choose(Calls.compare(Operators.EQUAL, value, value), value, Calls.nullOf(value.type())));
-            return new SortedInput(computed.computeColumns(List.of(number), _ -> true, allocator), number.output());
+            ColumnReference column = allocator.allocate(value.type());
+            return new SortedInput(
+                    rows.computeColumns(List.of(new Assignment(column, value)), _ -> true, allocator), column);
         }
 
         Expression testUndefined() {
@@ -231,10 +223,7 @@ record PrefixJoin(
         for (Equality key : keys) {
             partitionKeys.add(common.addColumn(key.left(), key.right()));
             if (!key.nullsEqual()) {
-                rightConjuncts.add(
-                        ExpressionProperties.hasExactEquality(key.right().type())
-                                ? Calls.not(Calls.isNull(key.right()))
-                                : Calls.compare(Operators.EQUAL, key.right(), key.right()));
+                rightConjuncts.add(Calls.equalsItself(key.right()));
             }
         }
         boolean precede = !search.matchesFollow();

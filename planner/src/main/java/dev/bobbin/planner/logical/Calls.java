@@ -61,6 +61,19 @@ public final class Calls {
         return new Call(Operators.CASE, List.of(condition, ifTrue, otherwise), ifTrue.type());
     }
 
+    /** Returns a predicate that is true unless {@code value} is null or a NaN, or contains one. */
+    public static Expression equalsItself(Expression value) {
+        return ExpressionProperties.hasExactEquality(value.type())
+                ? not(isNull(value))
+                : compare(Operators.EQUAL, value, value);
+    }
+
+    public static Expression convertNanToNull(Expression value) {
+        return ExpressionProperties.hasExactEquality(value.type())
+                ? value
+                : choose(equalsItself(value), value, nullOf(value.type()));
+    }
+
     public static Expression getField(Expression row, int index) {
         return new Call(
                 Operators.FIELD,

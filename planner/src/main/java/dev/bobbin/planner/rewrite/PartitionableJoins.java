@@ -1,6 +1,7 @@
 package dev.bobbin.planner.rewrite;
 
 import com.google.common.collect.Streams;
+import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
@@ -78,11 +79,14 @@ public final class PartitionableJoins {
         }
         JoinNode.Mark mark = join.mark();
         if (mark != null && mark.comparison() != null) {
-            return join.conjuncts().isEmpty()
-                            && !ExpressionProperties.isNested(
-                                    mark.comparison().left().type())
-                    ? separateNulls(join, mark.output(), mark.comparison())
-                    : join;
+
+            if (!join.conjuncts().isEmpty()) {
+                return join;
+            }
+            // The only nested type of a null-aware join is a row of scalars.
+            return mark.comparison().left().type() instanceof RowType
+                    ? new NullPatternJoins(allocator, estimator, join, mark.comparison()).computeMark(mark.output())
+                    : separateNulls(join, mark.output(), mark.comparison());
         }
         List<List<Expression>> alternatives = listAlternatives(join);
         if (alternatives.isEmpty()) {
