@@ -7,6 +7,9 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.TypeNames;
 import dev.bobbin.core.type.Types;
+import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.LongVector;
+import dev.bobbin.core.vector.ValueHasher;
 import dev.bobbin.functions.kernel.Arguments;
 import dev.bobbin.functions.kernel.BoundCall;
 import dev.bobbin.functions.kernel.DoubleKernels;
@@ -17,7 +20,9 @@ import dev.bobbin.functions.kernel.KernelFactory;
 import dev.bobbin.functions.kernel.Output;
 import dev.bobbin.functions.kernel.RowKernel;
 import dev.bobbin.functions.signature.Declarations;
+import dev.bobbin.functions.signature.FunctionProperty;
 import dev.bobbin.plan.expression.Operators;
+import java.util.Arrays;
 import java.util.List;
 
 /** The functions that accept values of any type. */
@@ -55,6 +60,15 @@ final class GeneralFunctions {
                 List.of(Operators.ROW_VALUE, Operators.SPECULATIVE, Operators.UNCHECKED, Operators.IN_RANGE)) {
             functions.define(name, "Argument").addKernel("(T) -> T", KernelFactory.IDENTITY);
         }
+        functions
+                .define(Operators.HASH, "Hash of a value")
+                .mark(FunctionProperty.NEVER_FAILS)
+                .addKernel("(T:comparable) -> bigint", call -> (arguments, size, _) -> {
+                    long[] hashes = new long[size];
+                    ValueHasher.hashRows(call.argumentTypes(), new Batch(size, arguments), hashes);
+                    Arrays.setAll(hashes, row -> hashes[row] >>> Integer.SIZE);
+                    return new LongVector(size, hashes, null);
+                });
         functions
                 .define(Operators.RAISE, "Raises an encoded error")
                 .acceptNulls()

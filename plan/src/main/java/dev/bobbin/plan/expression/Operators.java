@@ -42,6 +42,9 @@ public final class Operators {
     /** Returns its argument, which cannot fail for the values that its columns have. Only logical plans have it. */
     public static final String IN_RANGE = "$in_range";
 
+    /** Returns a well-mixed, non-negative BIGINT that is the same for equal values. */
+    public static final String HASH = "$hash";
+
     /** Raises its argument, a result of {@link #ERROR_OF}. Returns true if that is null. */
     public static final String RAISE = "$raise";
 

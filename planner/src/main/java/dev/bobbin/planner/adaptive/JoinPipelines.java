@@ -14,8 +14,8 @@ import java.util.stream.Stream;
 
 /** Combines the pipelines of a join's inputs into the join's pipeline. */
 record JoinPipelines(Join join, Pipeline left, Pipeline right) {
-    /** A search in an R-tree with its exact tests takes about as long as this many probes of a hash table. */
-    private static final double SPATIAL_WORK_PER_ROW = 10;
+    /** A search in an R-tree or in sorted rows, with its exact tests, takes about as long as this many probes of a hash table. */
+    private static final double SEARCH_WORK_PER_ROW = 10;
 
     /** Every task probes a hash table of the whole right input, which is the shared input {@code sharedInputId}. */
     Pipeline broadcast(int sharedInputId) {
@@ -107,6 +107,11 @@ record JoinPipelines(Join join, Pipeline left, Pipeline right) {
         return new Partitioning(extended, left.partitioning().hashed(), nullsSpread).project(join.outputColumns());
     }
 
+    /** The row count of a join that stops at a first match does not show its work. */
+    private boolean searchesRanges() {
+        return join.keys().isEmpty() && join.bounds().size() == 2 && join.type().hasRightColumns();
+    }
+
     private int getLeftColumnCount() {
         return left.root().getOutputTypes().size();
     }
@@ -123,8 +128,8 @@ record JoinPipelines(Join join, Pipeline left, Pipeline right) {
             maxRowCount = type.hasLeftColumns() ? probe.maxRowCount() : build.maxRowCount();
         }
         double rowCount = Math.min(join.estimatedRowCount(), maxRowCount);
-        double comparisons = SpatialCondition.find(join).isPresent()
-                ? SPATIAL_WORK_PER_ROW * Math.max(probe.rowCount(), rowCount)
+        double comparisons = SpatialCondition.find(join).isPresent() || searchesRanges()
+                ? SEARCH_WORK_PER_ROW * Math.max(probe.rowCount(), rowCount)
                 : join.keys().isEmpty() ? probe.rowCount() * build.rowCount() : rowCount;
         return new Estimate(
                 rowCount,

@@ -53,6 +53,9 @@ final class JoinEstimator {
                 * right.getRowCount()
                 * Math.min(getKeySelectivity(), spatialSelectivity)
                 * residualSelectivity;
+        if (join.conjuncts().contains(JoinNode.ONE_MATCH_HINT)) {
+            pairCount = Math.max(leftRowCount, right.getRowCount());
+        }
         double rowCount = switch (join.kind()) {
             case INNER -> pairCount;
             case LEFT -> Math.max(pairCount, leftRowCount);

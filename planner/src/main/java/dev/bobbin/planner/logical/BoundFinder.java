@@ -2,6 +2,7 @@ package dev.bobbin.planner.logical;
 
 import com.google.common.collect.Lists;
 import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
@@ -42,8 +43,21 @@ public final class BoundFinder {
                 .orElseGet(() -> finder.bounds.stream().limit(1).toList());
     }
 
+    /** Returns whether {@code bounds}, a result of {@link #findBounds}, limit values of one type from both directions. */
+    public static boolean enclosesRange(List<JoinBound> bounds) {
+        return bounds.size() == 2 && haveSameType(bounds.getFirst(), bounds.getLast());
+    }
+
+    private static boolean haveSameType(JoinBound first, JoinBound second) {
+        return compareAlike(first.left().value().type(), second.left().value().type());
+    }
+
+    private static boolean compareAlike(Type first, Type second) {
+        return first.equals(second) || (first instanceof VarcharType && second instanceof VarcharType);
+    }
+
     private static int rateRange(JoinBound first, JoinBound second) {
-        return (first.left().value().type().equals(second.left().value().type()) ? 1 : 0)
+        return (haveSameType(first, second) ? 1 : 0)
                 + (readSameColumns(first.left(), second.left()) ? 2 : 0)
                 + (readSameColumns(first.right(), second.right()) ? 2 : 0);
     }
@@ -115,9 +129,10 @@ public final class BoundFinder {
         boolean leftIsSmaller = isLeft(smaller);
         Expression left = leftIsSmaller ? smaller : larger;
         Expression right = leftIsSmaller ? larger : smaller;
-        boolean comparesAlike = left.type().equals(right.type())
-                || (left.type() instanceof VarcharType && right.type() instanceof VarcharType);
-        if (comparesAlike && isLeft(left) && !Columns.readsAny(right, leftIds) && Columns.readsAny(right, rightIds)) {
+        if (compareAlike(left.type(), right.type())
+                && isLeft(left)
+                && !Columns.readsAny(right, leftIds)
+                && Columns.readsAny(right, rightIds)) {
 
             bounds.add(new JoinBound(
                     createOperand(left, exemptions.stream().filter(this::isLeft).toList()),

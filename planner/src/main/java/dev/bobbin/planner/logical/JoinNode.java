@@ -1,5 +1,6 @@
 package dev.bobbin.planner.logical;
 
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.functions.expression.SpatialCondition;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -16,6 +17,9 @@ public record JoinNode(
         LogicalNode right,
         List<Expression> conjuncts,
         @Nullable Mark mark) implements LogicalNode {
+    /** A conjunct that is always true, by which the last passes tell the estimator that each row of the larger input has about one match. */
+    public static final Expression ONE_MATCH_HINT = new Expression.Call("$one_match", List.of(), SimpleType.BOOLEAN);
+
     /**
      * A BOOLEAN column that tells whether a left row has a match.
      *

@@ -38,6 +38,7 @@ import dev.bobbin.planner.rewrite.OuterJoinSimplifier;
 import dev.bobbin.planner.rewrite.PartitionKeyFilters;
 import dev.bobbin.planner.rewrite.PartitionableJoins;
 import dev.bobbin.planner.rewrite.PredicatePushdown;
+import dev.bobbin.planner.rewrite.RangeJoinPartitioner;
 import dev.bobbin.planner.rewrite.RollupCascade;
 import dev.bobbin.planner.rewrite.RowCountFolding;
 import dev.bobbin.planner.rewrite.ScanErrorDeferral;
@@ -155,6 +156,9 @@ public final class Optimizer {
                 new Pass(
                         "Spatial join partitioning",
                         new SpatialJoinPartitioner(allocator, estimator, partitionsAllJoins)::rewrite),
+                new Pass(
+                        "Range join partitioning",
+                        new RangeJoinPartitioner(allocator, estimator, partitionsAllJoins)::rewrite),
                 pruning);
     }
 }

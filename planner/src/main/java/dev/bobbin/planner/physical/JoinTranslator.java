@@ -132,6 +132,7 @@ final class JoinTranslator {
         BitSet leftIds = join.left().getOutputIds();
         BitSet rightIds = join.right().getOutputIds();
         List<Expression> conjuncts = new ArrayList<>(join.conjuncts());
+        conjuncts.remove(JoinNode.ONE_MATCH_HINT);
         conjuncts.sort(Comparator.comparing(CallProperties::canRejectValues));
         List<Equality> keys = new ArrayList<>();
         for (Expression conjunct : conjuncts) {

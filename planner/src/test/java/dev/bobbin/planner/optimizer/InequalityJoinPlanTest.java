@@ -5,8 +5,10 @@ import static dev.bobbin.planner.optimizer.OptimizerTest.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.Aggregate;
 import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.PlanNode;
+import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.node.Window;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +36,31 @@ class InequalityJoinPlanTest {
         assertThat(findNodes(plan, Join.class))
                 .allMatch(join ->
                         join.filter().equals(Expression.TRUE) && !join.keys().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT l_comment FROM lineitem JOIN orders ON l_orderkey BETWEEN o_orderkey - 1 AND o_orderkey + 1",
+                "SELECT o_comment, l_comment FROM orders LEFT JOIN lineitem ON l_orderkey BETWEEN o_orderkey - 1 AND o_orderkey + 1",
+                "SELECT o_comment, l_comment FROM orders FULL JOIN lineitem ON abs(l_extendedprice - o_totalprice) < 0.02",
+                "SELECT l_comment FROM lineitem WHERE NOT EXISTS (SELECT 1 FROM orders WHERE l_comment BETWEEN o_clerk AND o_comment)",
+                "SELECT o_comment FROM orders WHERE (o_orderkey, o_custkey) NOT IN (SELECT l_orderkey, l_suppkey FROM lineitem)"
+            })
+    void largeInputsAreJoinedByKeys(String sql) {
+        assertThat(findNodes(plan(sql), Join.class))
+                .anyMatch(join -> !join.getEqualityKeys().isEmpty())
+                .filteredOn(join -> join.getEqualityKeys().isEmpty())
+                .allMatch(join -> join.getInputs().stream().anyMatch(InequalityJoinPlanTest::isSmall));
+    }
+
+    /** The ranges and the null patterns are aggregated, and the rows with a null are filtered. */
+    private static boolean isSmall(PlanNode input) {
+        return switch (input) {
+            case Aggregate aggregate -> aggregate.estimatedRowCount() < 100_000;
+            case TableScan scan -> scan.estimatedRowCount() < 100_000;
+            default -> input.getInputs().stream().allMatch(InequalityJoinPlanTest::isSmall);
+        };
     }
 
     @Test
