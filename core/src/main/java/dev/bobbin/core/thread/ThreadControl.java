@@ -43,6 +43,16 @@ public final class ThreadControl {
                 .run(work);
     }
 
+    /** Returns the result of {@code work}, in which {@code addedHook} runs after the current yield hook. */
+    public static <T> T callWithAddedYieldHook(Runnable addedHook, Supplier<T> work) {
+        ThreadControl current = CURRENT.orElse(UNOWNED);
+        Runnable bothHooks = () -> {
+            current.yieldHook.run();
+            addedHook.run();
+        };
+        return new ThreadControl(bothHooks, current.arraySizeCheck).call(work);
+    }
+
     /** Throws if this work may not allocate one array of {@code sizeBytes}. Call it where the input decides the size. */
     public static void checkArraySize(long sizeBytes) {
         if (sizeBytes >= MIN_CHECKED_ARRAY_BYTES) {

@@ -51,14 +51,14 @@ public final class Estimator {
 
     private record TableColumn(Table table, Column column) {}
 
-    private final Evaluator evaluator;
+    private final SampleEvaluator evaluator;
     private final Map<TableColumn, SampledColumn> samples = new HashMap<>();
     private final SampleFilter sampleFilter;
     private final IdentityHashMap<LogicalNode, NodeEstimate> cache = new IdentityHashMap<>();
 
     public Estimator(Evaluator evaluator) {
-        this.evaluator = evaluator;
-        this.sampleFilter = new SampleFilter(evaluator);
+        this.evaluator = new SampleEvaluator(evaluator);
+        this.sampleFilter = new SampleFilter(this.evaluator);
     }
 
     public double estimateRowCount(LogicalNode node) {

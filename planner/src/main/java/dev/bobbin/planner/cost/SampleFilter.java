@@ -1,6 +1,5 @@
 package dev.bobbin.planner.cost;
 
-import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
@@ -11,7 +10,6 @@ import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expression.Literal;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
-import dev.bobbin.planner.expression.Evaluator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.Comparison;
 import dev.bobbin.planner.logical.ScanNode;
@@ -58,10 +56,10 @@ final class SampleFilter {
         }
     }
 
-    private final Evaluator evaluator;
+    private final SampleEvaluator evaluator;
     private final Map<Key, Optional<Matches>> cache = new HashMap<>();
 
-    SampleFilter(Evaluator evaluator) {
+    SampleFilter(SampleEvaluator evaluator) {
         this.evaluator = evaluator;
     }
 
@@ -149,11 +147,6 @@ final class SampleFilter {
         if (sample.rowCount() == 0) {
             return Optional.empty();
         }
-        try {
-            return Optional.of(new Matches(evaluator.select(key.predicate(), sample), sample.rowCount()));
-        } catch (BobbinException _) {
-            // Another conjunct may exclude the failing row. If none does, the query reports the error when it runs.
-            return Optional.empty();
-        }
+        return evaluator.tryEvaluate(each -> new Matches(each.select(key.predicate(), sample), sample.rowCount()));
     }
 }

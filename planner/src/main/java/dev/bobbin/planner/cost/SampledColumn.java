@@ -4,7 +4,6 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
@@ -12,7 +11,6 @@ import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
-import dev.bobbin.planner.expression.Evaluator;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.statistics.ColumnSample;
 import java.util.Collections;
@@ -29,21 +27,22 @@ final class SampledColumn {
     /** A sample consists of blocks of this many adjacent rows. */
     static final int BLOCK_ROW_COUNT = 32;
 
-    private final Evaluator evaluator;
+    private final SampleEvaluator evaluator;
     private final long tableRowCount;
     private final Type type;
     private final Supplier<Optional<FlatVector>> values;
     private final Supplier<Double> distinctCount = Suppliers.memoize(this::computeDistinctCount);
     private final Map<Expression, SampledColumn> derivedColumns = new HashMap<>();
 
-    private SampledColumn(Evaluator evaluator, long tableRowCount, Type type, Supplier<Optional<FlatVector>> values) {
+    private SampledColumn(
+            SampleEvaluator evaluator, long tableRowCount, Type type, Supplier<Optional<FlatVector>> values) {
         this.evaluator = evaluator;
         this.tableRowCount = tableRowCount;
         this.type = type;
         this.values = Suppliers.memoize(values::get);
     }
 
-    static SampledColumn of(Table table, Column column, Evaluator evaluator) {
+    static SampledColumn of(Table table, Column column, SampleEvaluator evaluator) {
         return new SampledColumn(
                 evaluator,
                 table.getRowCount(),
@@ -107,15 +106,9 @@ final class SampledColumn {
     }
 
     private Optional<FlatVector> evaluate(Expression unary) {
-        try {
-            return values.get()
-                    .map(input -> evaluator
-                            .evaluate(unary, new Batch(input.size(), input))
-                            .flatten());
-        } catch (BobbinException _) {
-            // A filter may exclude the failing row. If none does, the query reports the error when it runs.
-            return Optional.empty();
-        }
+        return values.get()
+                .flatMap(input -> evaluator.tryEvaluate(each ->
+                        each.evaluate(unary, new Batch(input.size(), input)).flatten()));
     }
 
     private double computeDistinctCount() {

@@ -371,6 +371,18 @@ class OptimizerTest {
                 .containsOnlyOnce("concat(");
     }
 
+    /** The filter keeps no row, which only its evaluation on the sample shows. */
+    @ParameterizedTest
+    @CsvSource({"10, true", "100000, false"})
+    void filterIsSampledOnlyWithinABudgetOfWork(int stepCount, boolean isSampled) {
+        PlanNode plan = plan(
+                "SELECT o_clerk FROM orders WHERE reduce(sequence(1, 10), 0e0, (a, i) -> a + reduce(sequence(1, %d / 10), 0e0, (b, j) -> b + j * o_custkey, b -> b), a -> a) < 0"
+                        .formatted(stepCount));
+
+        assertThat(findNodes(plan, TableScan.class).getFirst().estimatedRowCount() < 100_000)
+                .isEqualTo(isSampled);
+    }
+
     static PlanNode plan(String sql) {
         return ((PlannedStatement.Query) PLANNER.plan(sql, SESSION)).plan().root();
     }
