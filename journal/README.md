@@ -58,6 +58,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [Hash tables for joins and aggregations](hash-tables.md)
 - [Geospatial functions and the spatial join](spatial-join.md)
+- [Joins without an equality](inequality-joins.md)
 - [One partitioner for the cache and for spilling](operator-partitioning.md)
 - [The row path](row-path.md)
 - [Key transforms, and the row path's scalar passes](key-transforms.md)

@@ -70,6 +70,10 @@ final class GeneralFunctions {
                     return new LongVector(size, hashes, null);
                 });
         functions
+                .define(Operators.ORDINAL, "Representation of a value")
+                .mark(FunctionProperty.NEVER_FAILS)
+                .addKernel("(T) -> bigint", KernelFactory.IDENTITY);
+        functions
                 .define(Operators.RAISE, "Raises an encoded error")
                 .acceptNulls()
                 .addKernel(

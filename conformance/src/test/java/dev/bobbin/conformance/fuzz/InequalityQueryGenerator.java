@@ -66,7 +66,8 @@ final class InequalityQueryGenerator {
     }
 
     private String generateAggregation() {
-        String condition = generateKeys() + generateInequality();
+        String condition =
+                generateKeys() + (choices.isOneIn(2) ? generateInequality() : generateInterval(List.of("r", "l")));
         List<String> calls = Stream.generate(this::generateAggregate)
                 .limit(1 + choices.nextInt(2))
                 .toList();
@@ -153,13 +154,13 @@ final class InequalityQueryGenerator {
         String source = choices.isOneIn(4) ? "(SELECT * FROM %1$s LIMIT 1000) l" : "%1$s";
         String filter = choices.createOptional(3, () -> " WHERE r.a + r.integer_ > 2 AND r.decimal_ < 2");
         String query = "SELECT l.id, " + choices.pickElement("", "NOT ") + "%3$s FROM " + source;
-        String pairs =
-                "SELECT CASE max(CASE (%s) = f WHEN true THEN 2 WHEN false THEN 0 ELSE 1 END) WHEN 2 THEN true WHEN 1 THEN NULL ELSE false END";
+        String pairs = "SELECT CASE max(CASE (" + left
+                + ") = f WHEN true THEN 2 WHEN false THEN 0 ELSE 1 END) WHEN 2 THEN true WHEN 1 THEN NULL ELSE false END";
         return query.replace(
                 "%3$s",
                 createForms(
                         "((" + left + ") IN (SELECT " + right + " FROM %2$s" + filter + "))",
-                        "(" + pairs.formatted(left) + " FROM (SELECT ROW(" + right + ") f FROM %2$s" + filter + "))"));
+                        "(" + pairs + " FROM (SELECT ROW(" + right + ") f FROM %2$s" + filter + "))"));
     }
 
     private String generateOuterFilter() {
@@ -190,14 +191,14 @@ final class InequalityQueryGenerator {
     private String generateRange() {
         String range = switch (choices.nextInt(4)) {
             case 0 -> generateInequality() + " AND " + generateInequality();
-            case 1 -> generateInterval();
+            case 1 -> generateInterval(choices.isOneIn(2) ? List.of("l", "r") : List.of("r", "l"));
             default -> generateDifference();
         };
         return range + choices.createOptional(5, () -> " AND " + hideCondition("l.id < r.id"));
     }
 
-    private String generateInterval() {
-        List<String> aliases = choices.isOneIn(2) ? List.of("l", "r") : List.of("r", "l");
+    /** {@code aliases} has the input of the point, and that of the limits. */
+    private String generateInterval(List<String> aliases) {
         FuzzType type = chooseType();
         String point = generateOperand(aliases.getFirst(), type);
         return Stream.of(choices.pickElement(" > ", " >= "), choices.pickElement(" < ", " <= "))
@@ -264,6 +265,7 @@ final class InequalityQueryGenerator {
                         : choices.pickElement(
                                 column, alias + ".id", "(" + alias + ".id + " + column + ")", "(" + column + " * 20)");
             case BIGINT -> choices.isOneIn(3) ? "(" + column + " + 1)" : column;
+            case DECIMAL -> choices.isOneIn(3) ? "(" + column + " - 1)" : column;
             default -> column;
         };
     }

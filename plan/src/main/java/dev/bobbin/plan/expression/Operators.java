@@ -45,6 +45,9 @@ public final class Operators {
     /** Returns a well-mixed, non-negative BIGINT that is the same for equal values. */
     public static final String HASH = "$hash";
 
+    /** Returns the BIGINT that represents a value of one word, such as the days of a date. */
+    public static final String ORDINAL = "$ordinal";
+
     /** Raises its argument, a result of {@link #ERROR_OF}. Returns true if that is null. */
     public static final String RAISE = "$raise";
 

@@ -5,6 +5,7 @@ import com.google.common.math.DoubleMath;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.functions.geospatial.SpatialJoinFunctions;
 import dev.bobbin.plan.expression.Expression;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The expected output of a node. Columns are estimated on demand, since most are never asked for. */
 public final class NodeEstimate {
@@ -143,6 +145,20 @@ public final class NodeEstimate {
             }
         }
         return Math.max(fraction, 1 / countDistinct(keys));
+    }
+
+    /** Returns the fraction of the values of {@code point} between the limits of a row of {@code other}, or 0 without samples. */
+    public double estimateFractionBetween(Expression point, NodeEstimate other, Expression lower, Expression upper) {
+        List<FlatVector> samples = Stream.of(estimate(point), other.estimate(lower), other.estimate(upper))
+                .map(ColumnEstimate::sample)
+                .filter(Objects::nonNull)
+                .flatMap(sample -> sample.getValues().stream())
+                .toList();
+        return samples.size() == 3
+                        && other.estimate(lower).source().id()
+                                == other.estimate(upper).source().id()
+                ? SampledColumn.computeFractionBetween(point.type(), samples.get(0), samples.get(1), samples.get(2))
+                : 0;
     }
 
     /** Returns whether the sample shows that no value of {@code expression}, apart from null, is frequent. */

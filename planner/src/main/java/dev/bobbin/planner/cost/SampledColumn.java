@@ -9,6 +9,7 @@ import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.core.vector.ValueOrder;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.spi.Table;
@@ -103,6 +104,27 @@ final class SampledColumn {
                 .filter(row -> withNulls || !row.contains(Value.NULL))
                 .toList();
         return 1 - (double) Set.copyOf(rows).size() / Math.max(1, rows.size());
+    }
+
+    /** Compares the first limits of each block with the points of the other blocks, since adjacent rows of a table often have close values. */
+    static double computeFractionBetween(Type type, FlatVector points, FlatVector lowerLimits, FlatVector upperLimits) {
+        long pairCount = 0;
+        long matchCount = 0;
+        for (int row = 0; row < Math.min(lowerLimits.size(), upperLimits.size()); row += BLOCK_ROW_COUNT) {
+            pairCount += points.size();
+            for (int point = 0;
+                    point < points.size() && !lowerLimits.isNull(row) && !upperLimits.isNull(row);
+                    point++) {
+                if (point / BLOCK_ROW_COUNT != row / BLOCK_ROW_COUNT
+                        && !points.isNull(point)
+                        && ValueOrder.compare(type, lowerLimits, row, points, point) <= 0
+                        && ValueOrder.compare(type, points, point, upperLimits, row) <= 0) {
+                    matchCount++;
+                }
+            }
+        }
+        // A few matches may be a coincidence of two blocks.
+        return matchCount <= 4 * BLOCK_ROW_COUNT ? 0 : (double) matchCount / pairCount;
     }
 
     private Optional<FlatVector> evaluate(Expression unary) {

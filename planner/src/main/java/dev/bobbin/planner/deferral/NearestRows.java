@@ -63,7 +63,8 @@ record NearestRows(PrefixJoin prefix, int count, List<OrderKey> tieKeys) {
         List<OrderKey> tieKeys =
                 window.orderKeys().subList(1, window.orderKeys().size());
         return PrefixJoin.streamForms(join)
-                .filter(prefix -> isNearestFirst(window, prefix)
+                .filter(prefix -> prefix.start() == null
+                        && isNearestFirst(window, prefix)
                         && Columns.containsAll(
                                 prefix.join().left().getOutputIds(), Columns.getIds(window.partitionKeys()))
                         && Columns.containsAll(
@@ -77,9 +78,10 @@ record NearestRows(PrefixJoin prefix, int count, List<OrderKey> tieKeys) {
         OrderKey key = window.orderKeys().getFirst();
         LogicalNode right = prefix.join().right();
         Expression keyValue = inlineDefinitions(inlineDefinitions(key.column(), window.input()), right);
-        return key.ascending() != prefix.rightIsSmaller()
+        return key.ascending() != prefix.bound().rightIsSmaller()
                 && CallProperties.isDeterministic(keyValue)
-                && removeWidening(keyValue).equals(removeWidening(inlineDefinitions(prefix.rightOperand(), right)));
+                && removeWidening(keyValue)
+                        .equals(removeWidening(inlineDefinitions(prefix.bound().right(), right)));
     }
 
     /** Returns {@code expression} over the input of the computations and filters at the top of {@code node}. */

@@ -1,9 +1,11 @@
 package dev.bobbin.planner.deferral;
 
 import com.google.common.collect.Lists;
+import dev.bobbin.core.type.Representation;
+import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
-import dev.bobbin.core.type.TypeCoercion;
+import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
@@ -15,6 +17,7 @@ import dev.bobbin.plan.node.WindowModifiers;
 import dev.bobbin.planner.cost.Estimator;
 import dev.bobbin.planner.cost.NodeEstimate;
 import dev.bobbin.planner.logical.AggregateNames;
+import dev.bobbin.planner.logical.Aggregation;
 import dev.bobbin.planner.logical.Assignment;
 import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.ColumnAllocator;
@@ -29,28 +32,69 @@ import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.OrderKey;
 import dev.bobbin.planner.logical.WindowInvocation;
-import dev.bobbin.planner.logical.WindowNode;
-import dev.bobbin.planner.rewrite.SetOperationPlanner;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An inner or left join by equalities and one inequality. If both inputs are sorted together, the matches of a left row are all right rows
- * on one side of it, so a window can aggregate or search them without listing any pair. See journal/inequality-joins.md.
+ * An inner or left join by equalities and one inequality or interval. If both inputs are sorted together, the matches of a left row are the
+ * right rows next to it, so a window can aggregate or search them without listing any pair. See journal/inequality-joins.md.
  *
  * <p>It is planned with the deferred errors, because an error of a right row counts only for the left rows that match it.
+ *
+ * @param start a lower limit of the right operand of {@code bound}, which is then its upper limit. The matches are a RANGE frame.
  */
 record PrefixJoin(
         JoinNode join,
         List<Equality> keys,
-        Expression leftOperand,
-        Expression rightOperand,
-        boolean rightIsSmaller,
-        boolean strict) {
+        Inequality bound,
+        @Nullable Inequality start) {
+    /** A comparison of two expressions, each over one input. */
+    record Inequality(Expression left, Expression right, boolean rightIsSmaller, boolean strict) {
+        static Optional<Inequality> parse(Expression conjunct, BitSet leftIds, BitSet rightIds) {
+            if (!(conjunct instanceof Call call) || !ExpressionProperties.isMovable(call)) {
+                return Optional.empty();
+            }
+            Comparison comparison = Comparison.find(call.name()).orElse(Comparison.EQUAL);
+            if (comparison == Comparison.EQUAL || comparison == Comparison.NOT_EQUAL) {
+                return Optional.empty();
+            }
+            boolean isLeftFirst = Columns.readsOnly(call.arguments().getFirst(), leftIds);
+            List<Expression> operands =
+                    isLeftFirst ? call.arguments() : call.arguments().reversed();
+            boolean isLess = comparison == Comparison.LESS_THAN || comparison == Comparison.LESS_THAN_OR_EQUAL;
+            return Optional.of(new Inequality(
+                            operands.getFirst(),
+                            operands.getLast(),
+                            isLess != isLeftFirst,
+                            comparison == Comparison.LESS_THAN || comparison == Comparison.GREATER_THAN))
+                    .filter(found -> Columns.readsOnly(found.left, leftIds)
+                            && Columns.readsOnly(found.right, rightIds)
+                            && !ExpressionProperties.isNested(found.left.type()));
+        }
+
+        /** Returns an equivalent comparison in {@code type} if that is wider, and else this one. */
+        Inequality widenTo(Type type) {
+            return Types.isExactWidening(left.type(), type)
+                    ? new Inequality(Calls.cast(left, type), Calls.cast(right, type), rightIsSmaller, strict)
+                    : this;
+        }
+
+        /** Returns this comparison of other operands. */
+        Expression compare(Expression leftValue, Expression rightValue) {
+            return Calls.compare(
+                    strict ? Operators.LESS_THAN : Operators.LESS_THAN_OR_EQUAL,
+                    rightIsSmaller ? rightValue : leftValue,
+                    rightIsSmaller ? leftValue : rightValue);
+        }
+    }
+
     /** Exchanging and sorting a row costs about as much as joining and aggregating this many pairs. */
     private static final double PAIRS_PER_SORTED_ROW = 16;
 
@@ -90,38 +134,48 @@ record PrefixJoin(
                 .filter(conjunct -> CallProperties.canRejectValues(conjunct)
                         || Equality.find(conjunct, leftIds, rightIds).isEmpty())
                 .toList();
-        if (others.size() != 1 || !(others.getFirst() instanceof Call call) || !ExpressionProperties.isMovable(call)) {
+        List<Inequality> bounds = others.stream()
+                .flatMap(conjunct -> Inequality.parse(conjunct, leftIds, rightIds).stream())
+                .sorted(Comparator.comparing(Inequality::rightIsSmaller))
+                .toList();
+        if (bounds.size() == 2) {
+            bounds = List.of(
+                    bounds.getFirst().widenTo(bounds.getLast().left().type()),
+                    bounds.getLast().widenTo(bounds.getFirst().left().type()));
+        }
+        if (bounds.size() != others.size() || !(bounds.size() == 1 || isInterval(bounds))) {
             return Optional.empty();
         }
-        Comparison comparison = Comparison.find(call.name()).orElse(Comparison.EQUAL);
-        if (comparison == Comparison.EQUAL || comparison == Comparison.NOT_EQUAL) {
-            return Optional.empty();
-        }
-        boolean isLeftFirst = Columns.readsOnly(call.arguments().getFirst(), leftIds);
-        List<Expression> operands =
-                isLeftFirst ? call.arguments() : call.arguments().reversed();
-        if (!Columns.readsOnly(operands.getFirst(), leftIds)
-                || !Columns.readsOnly(operands.getLast(), rightIds)
-                || ExpressionProperties.isNested(operands.getFirst().type())) {
-            return Optional.empty();
-        }
-        boolean isLess = comparison == Comparison.LESS_THAN || comparison == Comparison.LESS_THAN_OR_EQUAL;
         return Optional.of(new PrefixJoin(
-                join,
-                join.getEqualities(),
-                operands.getFirst(),
-                operands.getLast(),
-                isLess != isLeftFirst,
-                comparison == Comparison.LESS_THAN || comparison == Comparison.GREATER_THAN));
+                join, join.getEqualities(), bounds.getLast(), bounds.size() == 1 ? null : bounds.getFirst()));
+    }
+
+    private static boolean isInterval(List<Inequality> bounds) {
+        if (bounds.size() != 2) {
+            return false;
+        }
+        Inequality lower = bounds.getFirst();
+        Inequality upper = bounds.getLast();
+        return lower.rightIsSmaller() != upper.rightIsSmaller()
+                && lower.right().equals(upper.right())
+                && !CallProperties.canRejectValues(upper.right())
+                && Stream.of(lower.left(), upper.left())
+                        .allMatch(limit -> limit.type().equals(upper.right().type()));
     }
 
     /** The estimate of a join assumes uniform keys, and one frequent key suffices to make it quadratic. */
     boolean isCheaperThanPairs(Estimator estimator) {
         NodeEstimate left = estimator.estimate(join.left());
         NodeEstimate right = estimator.estimate(join.right());
-        double topPairCount = countTopRows(left, Equality::left) * countTopRows(right, Equality::right) / 2;
-        return Math.max(estimator.estimateRowCount(join), topPairCount)
-                > PAIRS_PER_SORTED_ROW * (left.getRowCount() + right.getRowCount());
+        double pairCount = Math.max(
+                estimator.estimateRowCount(new JoinNode(
+                        JoinKind.INNER, join.left(), join.right(), Lists.transform(keys, Equality::toExpression))),
+                countTopRows(left, Equality::left) * countTopRows(right, Equality::right));
+        double minFraction = PAIRS_PER_SORTED_ROW * (left.getRowCount() + right.getRowCount()) / pairCount;
+        return minFraction < 0.5
+                && (start == null
+                        || minFraction
+                                < right.estimateFractionBetween(bound.right(), left, start.left(), bound.left()));
     }
 
     private double countTopRows(NodeEstimate input, Function<Equality, Expression> side) {
@@ -147,11 +201,12 @@ record PrefixJoin(
         return new WindowInvocation(output, name, arguments, frame, List.of(), modifiers);
     }
 
-    /** A row whose key is undefined would belong to every partition of the window. */
+    /** A row whose key is undefined would belong to every partition of the window, or to every RANGE frame. */
     boolean hasDefinedKeys(PendingRows left, PendingRows right) {
         List<Expression> conjuncts = Lists.transform(keys, Equality::toExpression);
         return left.findErrors(conjuncts).isEmpty()
-                && right.findErrors(conjuncts).isEmpty();
+                && right.findErrors(conjuncts).isEmpty()
+                && (start == null || right.findErrors(List.of(bound.right())).isEmpty());
     }
 
     /**
@@ -162,8 +217,9 @@ record PrefixJoin(
     PendingRows searchMatches(
             PendingRows leftRows, PendingRows rightRows, Search search, BitSet resultIds, ColumnAllocator allocator) {
         PendingRows storedLeft = leftRows.storeErrors(allocator);
-        SortedInput left = SortedInput.create(storedLeft, leftOperand, allocator);
-        SortedInput right = SortedInput.create(rightRows.storeErrors(allocator), rightOperand, allocator);
+        SortedInput lower = start == null ? null : SortedInput.create(storedLeft, start.left(), allocator);
+        SortedInput left = SortedInput.create(lower == null ? storedLeft : lower.rows(), bound.left(), allocator);
+        SortedInput right = SortedInput.create(rightRows.storeErrors(allocator), bound.right(), allocator);
         List<WindowInvocation> calls = new ArrayList<>(search.calls());
         List<ErrorColumn> errors = new ArrayList<>();
         for (ErrorColumn error : right.rows().errors()) {
@@ -172,15 +228,23 @@ record PrefixJoin(
                     least, AggregateNames.MIN, List.of(error.column()), WindowModifiers.NONE, search.matchesFollow()));
             errors.add(new ErrorColumn(least, resultIds, error.speculation(), error.invalidatesOtherRows()));
         }
+        WindowInputs inputs = new WindowInputs(keys, allocator);
+        Expression isMatched = search.isMatched();
+        if (lower == null) {
+            orderByBound(inputs, left, right, search);
+        } else {
+            isMatched = frameInterval(inputs, lower, left, right, calls, isMatched, allocator);
+        }
+        List<Expression> leftOperands = List.of(left.operand(), (lower == null ? left : lower).operand());
         List<Assignment> matchedErrors = new ArrayList<>();
         for (ErrorColumn error : left.rows().errors()) {
             if (storedLeft.errors().stream().anyMatch(each -> each.column().equals(error.column()))) {
-                errors.add(error.affectsAny(List.of(left.operand())) ? error.addUndefinedIds(resultIds) : error);
+                errors.add(error.affectsAny(leftOperands) ? error.addUndefinedIds(resultIds) : error);
             } else {
                 // The operand fails only in a pair.
                 ColumnReference matched = allocator.allocate(VarcharType.VARCHAR);
-                matchedErrors.add(new Assignment(
-                        matched, Calls.choose(search.isMatched(), error.column(), Calls.nullOf(matched.type()))));
+                matchedErrors.add(
+                        new Assignment(matched, Calls.choose(isMatched, error.column(), Calls.nullOf(matched.type()))));
                 errors.add(new ErrorColumn(matched, resultIds, error.speculation()));
             }
         }
@@ -188,9 +252,10 @@ record PrefixJoin(
         List<Expression> conjuncts = Lists.newArrayList(
                 Calls.compare(Operators.NOT_DISTINCT, search.marker(), Calls.nullOf(SimpleType.BOOLEAN)));
         if (join.kind() == JoinKind.INNER) {
-            conjuncts.add(search.isMatched());
+            conjuncts.add(isMatched);
         }
-        LogicalNode rows = new FilterNode(buildWindow(left, right, search, calls, allocator), conjuncts);
+        LogicalNode rows = new FilterNode(
+                inputs.buildWindow(left.rows().node(), right.rows().node(), search, calls), conjuncts);
         return new PendingRows(ComputeNode.create(rows, matchedErrors), List.of(), errors);
     }
 
@@ -211,26 +276,12 @@ record PrefixJoin(
         }
     }
 
-    private WindowNode buildWindow(
-            SortedInput left,
-            SortedInput right,
-            Search search,
-            List<WindowInvocation> calls,
-            ColumnAllocator allocator) {
-        CommonColumns common = new CommonColumns(allocator);
-        List<Expression> rightConjuncts = new ArrayList<>();
-        List<ColumnReference> partitionKeys = new ArrayList<>();
-        for (Equality key : keys) {
-            partitionKeys.add(common.addColumn(key.left(), key.right()));
-            if (!key.nullsEqual()) {
-                rightConjuncts.add(Calls.equalsItself(key.right()));
-            }
-        }
+    private void orderByBound(WindowInputs inputs, SortedInput left, SortedInput right, Search search) {
         boolean precede = !search.matchesFollow();
-        List<OrderKey> order = new ArrayList<>();
+
         if (left.testUndefined().equals(Expression.FALSE)
                 && right.testUndefined().equals(Expression.FALSE)) {
-            rightConjuncts.add(Calls.not(Calls.isNull(right.operand())));
+            inputs.requireOnRight(Calls.not(Calls.isNull(right.operand())));
         } else {
             // An undefined operand matches every row, and a null one no other.
             Expression rightSection = Calls.choose(
@@ -238,51 +289,82 @@ record PrefixJoin(
                     Calls.bigint(0),
                     Calls.choose(Calls.isNull(right.operand()), Calls.bigint(2), Calls.bigint(1)));
             Expression leftSection = Calls.choose(left.testUndefined(), Calls.bigint(3), Calls.bigint(1));
-            order.add(new OrderKey(common.addColumn(leftSection, rightSection), precede, false));
+            inputs.addOrderKey(new OrderKey(inputs.addColumn(leftSection, rightSection), precede, false));
         }
-        order.add(new OrderKey(common.addColumn(left.operand(), right.operand()), rightIsSmaller == precede, precede));
-        order.add(new OrderKey(search.marker(), true, strict == precede));
-        order.addAll(search.tieKeys());
-
-        LogicalNode leftBranch = ComputeNode.create(left.rows().node(), common.leftValues);
-        LogicalNode rightBranch = new ComputeNode(
-                FilterNode.create(right.rows().node(), rightConjuncts),
-                Columns.concat(common.rightValues, List.of(new Assignment(search.marker(), Expression.TRUE))));
-        WindowNode window = new WindowNode(leftBranch, partitionKeys, order, calls);
-        BitSet readIds = Columns.subtract(Columns.getIds(window.getExpressions()), leftBranch.getOutputIds());
-        LogicalNode union = new SetOperationPlanner(allocator)
-                .uniteCopies(
-                        List.of(leftBranch, rightBranch),
-                        Columns.concat(leftBranch.getOutputs(), Columns.retain(rightBranch.getOutputs(), readIds)));
-        return window.withInput(ComputeNode.create(union, search.constants()));
+        inputs.addOrderKey(new OrderKey(
+                inputs.addColumn(left.operand(), right.operand()), bound.rightIsSmaller() == precede, precede));
+        inputs.addOrderKey(new OrderKey(search.marker(), true, bound.strict() == precede));
+        search.tieKeys().forEach(inputs::addOrderKey);
     }
 
-    /** The columns that both branches of the union have. A column of the left input keeps its ID, so that its rows hold it once. */
-    private static final class CommonColumns {
-        private final ColumnAllocator allocator;
-        private final List<Assignment> leftValues = new ArrayList<>();
-        private final List<Assignment> rightValues = new ArrayList<>();
-
-        CommonColumns(ColumnAllocator allocator) {
-            this.allocator = allocator;
+    /**
+     * Sorts a left row at its upper limit, and gives {@code calls} a frame from its lower limit. An empty interval has null limits, whose
+     * frame has no right row. Returns {@code hasRowsInFrame}, extended to the rows with an undefined limit.
+     */
+    private Expression frameInterval(
+            WindowInputs inputs,
+            SortedInput lower,
+            SortedInput upper,
+            SortedInput right,
+            List<WindowInvocation> calls,
+            Expression hasRowsInFrame,
+            ColumnAllocator allocator) {
+        Inequality lowerBound = Objects.requireNonNull(start);
+        boolean isOpen = bound.strict() || lowerBound.strict();
+        Expression point = isOpen ? createSortKey(right.operand(), 0) : right.operand();
+        Expression first = isOpen ? createSortKey(lower.operand(), lowerBound.strict() ? 1 : 0) : lower.operand();
+        Expression last = isOpen ? createSortKey(upper.operand(), bound.strict() ? -1 : 0) : upper.operand();
+        // The first comparison keeps the keys from overflowing.
+        Expression hasValues = Calls.compare(
+                isOpen ? Operators.LESS_THAN : Operators.LESS_THAN_OR_EQUAL, lower.operand(), upper.operand());
+        if (isOpen && first.type() == SimpleType.BIGINT) {
+            hasValues =
+                    Calls.choose(hasValues, Calls.compare(Operators.LESS_THAN_OR_EQUAL, first, last), Expression.FALSE);
         }
-
-        /** The types of {@code left} and {@code right} differ at most in a text length. */
-        ColumnReference addColumn(Expression left, Expression right) {
-            Type type = left.type().equals(right.type())
-                    ? left.type()
-                    : TypeCoercion.getCommonSuperType(left.type(), right.type()).orElseThrow();
-            ColumnReference column;
-            if (left instanceof ColumnReference reused
-                    && reused.type().equals(type)
-                    && rightValues.stream().noneMatch(each -> each.output().equals(reused))) {
-                column = reused;
-            } else {
-                column = allocator.allocate(type);
-                leftValues.add(new Assignment(column, Calls.cast(left, type)));
-            }
-            rightValues.add(new Assignment(column, Calls.cast(right, type)));
-            return column;
+        inputs.requireOnRight(Calls.not(Calls.isNull(right.operand())));
+        inputs.addOrderKey(new OrderKey(
+                inputs.addColumn(Calls.choose(hasValues, last, Calls.nullOf(last.type())), point), true, true));
+        List<ColumnReference> frameStart =
+                List.of(inputs.addColumn(Calls.choose(hasValues, first, Calls.nullOf(first.type())), point));
+        WindowFrame frame = new WindowFrame(
+                WindowFrame.Unit.RANGE,
+                new WindowFrame.Bound(WindowFrame.BoundType.PRECEDING, 0),
+                new WindowFrame.Bound(WindowFrame.BoundType.CURRENT_ROW, null));
+        calls.replaceAll(call -> new WindowInvocation(
+                call.output(), call.name(), call.arguments(), frame, frameStart, call.modifiers()));
+        List<Expression> undefinedTests = List.of(lower.testUndefined(), upper.testUndefined());
+        if (undefinedTests.stream().allMatch(Expression.FALSE::equals)) {
+            return hasRowsInFrame;
         }
+        // An undefined limit holds for every row, so the partition's extreme value decides the other one.
+        List<ColumnReference> extremes = allocator.allocateLike(List.of(right.operand(), right.operand()));
+        calls.add(WindowInvocation.createOverPartition(
+                new Aggregation(extremes.getFirst(), AggregateNames.MIN, List.of(right.operand()))));
+        calls.add(WindowInvocation.createOverPartition(
+                new Aggregation(extremes.getLast(), AggregateNames.MAX, List.of(right.operand()))));
+        return Calls.choose(
+                Calls.or(undefinedTests),
+                Calls.and(
+                        Calls.not(Calls.isNull(extremes.getFirst())),
+                        Calls.or(List.of(
+                                undefinedTests.getFirst(), lowerBound.compare(lower.operand(), extremes.getLast()))),
+                        Calls.or(List.of(
+                                undefinedTests.getLast(), bound.compare(upper.operand(), extremes.getFirst())))),
+                hasRowsInFrame);
+    }
+
+    /** Returns a key that sorts like {@code value} if {@code offset} is 0, and else past it but not past another value. */
+    private static Expression createSortKey(Expression value, int offset) {
+        if (value.type().getRepresentation() == Representation.LONG
+                && ExpressionProperties.hasExactEquality(value.type())) {
+            Expression ordinal = new Call(Operators.ORDINAL, List.of(value), SimpleType.BIGINT);
+            return offset == 0
+                    ? ordinal
+                    : new Call(Operators.ADD, List.of(ordinal, Calls.bigint(offset)), SimpleType.BIGINT);
+        }
+        return new Call(
+                Operators.ROW,
+                List.of(value, Calls.bigint(offset)),
+                RowType.of(List.of(value.type(), SimpleType.BIGINT)));
     }
 }

@@ -151,6 +151,7 @@ final class RunningAggregation {
         }
         otherMerges.add(new Aggregation(call.output(), AggregateNames.ANY_VALUE, List.of(partial.output())));
         return (call.distinct() ? call.name().equals(AggregateNames.COUNT) : UNSPLIT_AGGREGATES.contains(call.name()))
+                && prefix.start() == null
                 && call.arguments().size() == 1
                 && call.orderBy().isEmpty()
                 && !aggregate.keys().isEmpty()

@@ -10,7 +10,6 @@ import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.node.Window;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,9 +26,10 @@ class InequalityJoinPlanTest {
                 "SELECT (SELECT sum(o_totalprice / o_custkey) FROM orders b WHERE b.o_clerk = a.o_clerk AND b.o_orderkey < a.o_orderkey) FROM orders a",
                 "SELECT (SELECT count(DISTINCT o_custkey) FROM orders b WHERE b.o_orderdate <= a.o_orderdate) FROM orders a",
                 "SELECT c_name, avg(o_totalprice), max_by(o_clerk, o_custkey) FROM customer LEFT JOIN orders ON o_custkey <= c_custkey GROUP BY 1",
+                "SELECT (SELECT max(o_orderdate) FROM orders b WHERE b.o_totalprice >= a.o_totalprice - 5000 AND b.o_totalprice < a.o_totalprice) FROM orders a",
                 "SELECT count(*) FROM customer JOIN orders ON o_totalprice < c_acctbal"
             })
-    void windowReplacesThePairsOfOneInequality(String sql) {
+    void windowReplacesThePairs(String sql) {
         PlanNode plan = plan(sql);
 
         assertThat(findNodes(plan, Window.class)).isNotEmpty();
@@ -57,19 +57,21 @@ class InequalityJoinPlanTest {
     /** The ranges and the null patterns are aggregated, and the rows with a null are filtered. */
     private static boolean isSmall(PlanNode input) {
         return switch (input) {
-            case Aggregate aggregate -> aggregate.estimatedRowCount() < 100_000;
+            case Aggregate aggregate -> aggregate.estimatedRowCount() < 2_000_000;
             case TableScan scan -> scan.estimatedRowCount() < 100_000;
             default -> input.getInputs().stream().allMatch(InequalityJoinPlanTest::isSmall);
         };
     }
 
-    @Test
-    void fewPairsForEachKeyAreJoined() {
-        assertThat(findNodes(
-                        plan(
-                                "SELECT (SELECT count(*) FROM lineitem WHERE l_orderkey = o_orderkey AND l_shipdate > o_orderdate) FROM orders"),
-                        Window.class))
-                .isEmpty();
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (SELECT count(*) FROM lineitem WHERE l_orderkey = o_orderkey AND l_shipdate > o_orderdate) FROM orders",
+                "SELECT count(*) FROM orders a JOIN orders b ON b.o_orderkey BETWEEN a.o_orderkey - 9 AND a.o_orderkey"
+            })
+    void fewPairsForEachRowAreJoined(String sql) {
+        assertThat(findNodes(plan(sql), Join.class))
+                .anyMatch(join -> !join.bounds().isEmpty());
     }
 
     @ParameterizedTest

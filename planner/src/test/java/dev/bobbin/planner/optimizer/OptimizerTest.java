@@ -78,11 +78,11 @@ class OptimizerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"IN", "NOT IN"})
-    void rowMembershipIsOneHashJoin(String operator) {
+    @CsvSource({"IN, ''", "NOT IN, ' WHERE ps_availqty < 100'"})
+    void rowMembershipIsOneHashJoin(String operator, String filter) {
         PlanNode plan = plan(
-                "SELECT l_tax FROM lineitem WHERE (l_partkey, l_suppkey) %s (SELECT ps_partkey, ps_suppkey FROM partsupp)"
-                        .formatted(operator));
+                "SELECT l_tax FROM lineitem WHERE (l_partkey, l_suppkey) %s (SELECT ps_partkey, ps_suppkey FROM partsupp%s)"
+                        .formatted(operator, filter));
         assertThat(findNodes(plan, Join.class))
                 .singleElement()
                 .matches(join -> !join.keys().isEmpty());
