@@ -21,7 +21,7 @@ public final class Selections {
         return selectBySign(values, 0, count, rows);
     }
 
-    /** Selects the rows in which {@code values[row] ^ inversion} is negative. */
+    /** Selects the rows in which {@code values[row] ^ inversion} is negative. {@code rows} may be {@code values}. */
     private static int selectBySign(int[] values, int inversion, int count, int[] rows) {
         int selectedCount = 0;
         int row = 0;
@@ -33,8 +33,9 @@ public final class Selections {
             selectedCount += selected.trueCount();
         }
         for (; row < count; row++) {
+            int value = values[row];
             rows[selectedCount] = row;
-            selectedCount += (values[row] ^ inversion) >>> 31;
+            selectedCount += (value ^ inversion) >>> 31;
         }
         return selectedCount;
     }
@@ -63,17 +64,20 @@ public final class Selections {
 
     /** Moves the non-negative {@code values} to the front, writes their rows, and returns their count. */
     public static int compactNonNegative(int[] values, int rowCount, int[] rows) {
-        int signs = 0;
-        for (int row = 0; row < rowCount; row++) {
-            signs |= values[row];
+        int count = 0;
+        int row = 0;
+        for (int bound = Simd.getLoopBound(rowCount); row < bound; row += INTS.length()) {
+            IntVector lanes = IntVector.fromArray(INTS, values, row);
+            VectorMask<Integer> selected = lanes.compare(VectorOperators.GE, 0);
+            lanes.compress(selected).intoArray(values, count);
+            Simd.LANE_INDEXES.add(row).compress(selected).intoArray(rows, count);
+            count += selected.trueCount();
         }
-        if (signs >= 0) {
-            Buffers.fillSequence(rows, 0, rowCount);
-            return rowCount;
-        }
-        int count = selectNonNegative(values, rowCount, rows);
-        for (int i = 0; i < count; i++) {
-            values[i] = values[rows[i]];
+        for (; row < rowCount; row++) {
+            int value = values[row];
+            values[count] = value;
+            rows[count] = row;
+            count += ~value >>> 31;
         }
         return count;
     }

@@ -74,7 +74,8 @@ public final class TagTable {
             loadedSlots = Buffers.ensureLength(loadedSlots, count);
             pendingRows = Buffers.ensureLength(pendingRows, count);
             table.loadFirstSlots(tags, count, loadedSlots);
-            int pendingCount = matchFirstSlots(tags, count, loadedSlots, ids, pendingRows);
+            matchFirstSlots(tags, count, loadedSlots, ids, pendingRows);
+            int pendingCount = Selections.selectNegative(pendingRows, count, pendingRows);
             for (int distance = 1; pendingCount > 0; distance++) {
                 table.loadSlots(tags, pendingRows, pendingCount, distance, loadedSlots);
                 pendingCount = matchSlots(tags, pendingRows, pendingCount, loadedSlots, ids);
@@ -100,17 +101,14 @@ public final class TagTable {
         }
     }
 
-    /** Lists the rows whose slot has another tag, and returns their count. */
-    private static int matchFirstSlots(int[] tags, int count, long[] loadedSlots, int[] ids, int[] pendingRows) {
-        int pendingCount = 0;
+    /** Makes {@code pendingSigns} negative for the rows whose slot has another tag. */
+    private static void matchFirstSlots(int[] tags, int count, long[] loadedSlots, int[] ids, int[] pendingSigns) {
         for (int row = 0; row < count; row++) {
             long slot = loadedSlots[row];
             int mismatchMask = getMismatchMask(slot, tags[row]);
             ids[row] = ((int) slot - 1) | mismatchMask;
-            pendingRows[pendingCount] = row;
-            pendingCount += (mismatchMask & -(int) slot) >>> 31;
+            pendingSigns[row] = mismatchMask & -(int) slot;
         }
-        return pendingCount;
     }
 
     private static int matchSlots(int[] tags, int[] rows, int count, long[] loadedSlots, int[] ids) {

@@ -30,6 +30,35 @@ class SelectionsTest {
     }
 
     @Test
+    void selectsRowsInPlace() {
+        for (int count = 0; count < 70; count++) {
+            int[] values = random.ints(count, -9, 2).toArray();
+            int[] expected =
+                    IntStream.range(0, count).filter(row -> values[row] < 0).toArray();
+
+            assertThat(Arrays.copyOf(values, Selections.selectNegative(values, count, values)))
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void compactsNonNegativeValues() {
+        for (int count = 0; count < 70; count++) {
+            int[] values = random.ints(count, -5, 9).toArray();
+            int[] expectedRows =
+                    IntStream.range(0, count).filter(row -> values[row] >= 0).toArray();
+            int[] expectedValues =
+                    Arrays.stream(values).filter(value -> value >= 0).toArray();
+            int[] rows = new int[count];
+
+            int selectedCount = Selections.compactNonNegative(values, count, rows);
+
+            assertThat(Arrays.copyOf(rows, selectedCount)).isEqualTo(expectedRows);
+            assertThat(Arrays.copyOf(values, selectedCount)).isEqualTo(expectedValues);
+        }
+    }
+
+    @Test
     void copiesFlaggedValuesInPlace() {
         for (int count = 0; count < 140; count++) {
             int[] values = random.ints(count).toArray();
