@@ -63,6 +63,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The row path](row-path.md)
 - [Key transforms, and the row path's scalar passes](key-transforms.md)
 - [Hot window partitions](hot-windows.md)
+- [Windows, limits and long values without cliffs](ordered-operators.md)
 - [Window aggregates through the grouping interface](window-aggregates.md)
 - [MATCH_RECOGNIZE as a function over arrays](row-patterns.md)
 - [Expression evaluation](expression-evaluation.md)

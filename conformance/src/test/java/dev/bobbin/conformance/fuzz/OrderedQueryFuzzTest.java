@@ -3,6 +3,8 @@ package dev.bobbin.conformance.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import dev.bobbin.cli.embedded.LocalQueryRunner;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
@@ -96,15 +98,31 @@ class OrderedQueryFuzzTest {
 
     private String createFrameQuery() {
         boolean hasTies = random.nextBoolean();
-        String calls = createFrameCall(hasTies) + ", " + createFrameCall(hasTies);
-        return "SELECT id, %s FROM t WINDOW w AS (%s ORDER BY %s) ORDER BY id"
-                .formatted(calls, pick("", "PARTITION BY k"), hasTies ? createSortKey() : createTotalOrder());
+        String order = hasTies ? createSortKey() : createTotalOrder();
+        String value = hasTies ? Iterables.get(Splitter.on(' ').split(order), 0) : "nullif(id % 800 + few, many)";
+        return "SELECT id, %s, %s FROM t WINDOW w AS (%s ORDER BY %s) ORDER BY id"
+                .formatted(
+                        createFrameCall(hasTies, value),
+                        createFrameCall(hasTies, value),
+                        pick("", "PARTITION BY k"),
+                        order);
     }
 
-    private String createFrameCall(boolean hasTies) {
+    /** {@code value} is equal in rows that tie. */
+    private String createFrameCall(boolean hasTies, String value) {
         String unit = hasTies ? pick("RANGE", "GROUPS") : "ROWS";
         int start = random.nextInt(4);
-        String function = pick("count(*)", "sum(v)", "max(v + id)", "min(id)", "count(few)", "count(DISTINCT few)");
+        String function = pick(
+                        "count(*)",
+                        "sum(v)",
+                        "max(v + id)",
+                        "min(id)",
+                        "count(few)",
+                        "count(DISTINCT few)",
+                        "first_value(%s)",
+                        "last_value(%s)",
+                        "nth_value(%s, 70)")
+                .formatted(value);
         return "%s OVER (w %s BETWEEN %s AND %s)"
                 .formatted(function, unit, createBound(start), createBound(random.nextInt(Math.max(1, start), 5)));
     }
@@ -169,7 +187,7 @@ class OrderedQueryFuzzTest {
     }
 
     private String createLimitQuery() {
-        String limit = pick("", "", "OFFSET 7 ", "OFFSET 1200 ") + "LIMIT " + pick(1, 20, 150, 900, 2500, 5000);
+        String limit = pick("", "", "OFFSET 7 ", "OFFSET 1200 ") + "LIMIT " + pick(1, 20, 150, 900, 2500, 5000, "ALL");
         String rank = "%s() OVER (%s ORDER BY %s)"
                 .formatted(pick("rank", "dense_rank"), pick("", "PARTITION BY k"), createSortKey());
         return pick(

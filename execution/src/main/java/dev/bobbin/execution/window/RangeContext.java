@@ -61,20 +61,21 @@ final class RangeContext {
             loadOutwards(call.name().equals("lag") ? BACKWARD : FORWARD, getOrdinal(call), getValueCounter(call));
         } else if (call.usesFrame()) {
             WindowFrame frame = call.frame();
+            boolean isValue = call.getKind() == WindowCall.Kind.FRAME_VALUE;
             for (WindowFrame.Bound bound : List.of(frame.start(), frame.end())) {
                 if (bound.column() != null) {
-                    loadBound(locateBound(frame.unit(), bound), WindowStates.isSummarized(call));
+                    loadBound(locateBound(frame.unit(), bound), !isValue && !WindowStates.isSummarized(call));
                 }
             }
-            if (call.getKind() == WindowCall.Kind.FRAME_VALUE) {
+            if (isValue) {
                 loadFrameValue(call);
             }
         }
     }
 
-    /** Loads the ranges that a bound may lie in. Without {@code hasStates}, it also loads those between them and the evaluated ones. */
-    private void loadBound(int[] sides, boolean hasStates) {
-        selectRanges(index -> sides[index] == 0 || (!hasStates && isBetween(sides, index)))
+    /** Loads the ranges that a bound may lie in. With {@code needsAllRows}, it also loads those between them and the evaluated ones. */
+    private void loadBound(int[] sides, boolean needsAllRows) {
+        selectRanges(index -> sides[index] == 0 || (needsAllRows && isBetween(sides, index)))
                 .forEach(loaded::set);
     }
 
@@ -143,19 +144,17 @@ final class RangeContext {
                 .sum();
     }
 
-    /** Loads the rows that a search for a value reaches from an unbounded end of the frame, or towards one. */
+    /** Loads the rows that a search for a value reaches among the ranges that lie between the frames' bounds. */
     private void loadFrameValue(WindowCall call) {
-        WindowFrame frame = call.frame();
+        int[] inner = selectRanges(selectFrameRanges(call.frame())).toArray();
         boolean forward = !call.name().equals("last_value");
-        int from;
-        if (forward ? frame.hasUnboundedStart() : frame.hasUnboundedEnd()) {
-            from = forward ? 0 : partition.getRangeCount() - 1;
-        } else if (forward ? frame.hasUnboundedEnd() : frame.hasUnboundedStart()) {
-            from = forward ? loaded.nextClearBit(end) : loaded.previousClearBit(start);
-        } else {
-            return;
+        if (inner.length > 0) {
+            loadUntil(
+                    inner[forward ? 0 : inner.length - 1],
+                    forward ? FORWARD : BACKWARD,
+                    getOrdinal(call),
+                    getValueCounter(call));
         }
-        loadUntil(from, forward ? FORWARD : BACKWARD, getOrdinal(call), getValueCounter(call));
     }
 
     private void loadOutwards(int direction, long requiredCount, ToLongFunction<RangeSummary> counter) {
@@ -200,11 +199,16 @@ final class RangeContext {
         Map<WindowCall, Vector> states = new HashMap<>();
         Map<WindowCall, Value> results = new HashMap<>();
         Map<WindowFrame, Carry.Gaps> gaps = new HashMap<>();
+        window.calls().stream()
+                .filter(WindowCall::usesFrame)
+                .map(WindowCall::frame)
+                .forEach(frame -> gaps.put(
+                        frame,
+                        new Carry.Gaps(countGap(frame.unit(), frame.start()), countGap(frame.unit(), frame.end()))));
         List<WindowCall> stateCalls = WindowStates.listSummarizedCalls(window);
         for (int i = 0; i < stateCalls.size(); i++) {
             WindowCall call = stateCalls.get(i);
             WindowFrame frame = call.frame();
-            gaps.put(frame, new Carry.Gaps(countGap(frame.unit(), frame.start()), countGap(frame.unit(), frame.end())));
             IntPredicate inFrames = selectFrameRanges(frame);
             if (hasOneFrame(frame)) {
                 // All tasks with this frame merge the same states in the same order, so they break ties and round

@@ -5,9 +5,12 @@ import static com.google.common.base.Verify.verify;
 import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.Type;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
+import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.ExchangeRead;
+import dev.bobbin.plan.node.Filter;
 import dev.bobbin.plan.node.Limit;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
@@ -19,9 +22,11 @@ import dev.bobbin.plan.node.WindowCall;
 import dev.bobbin.plan.node.WindowModifiers;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.StageOutput;
+import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.WindowInvocation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Distributes sorts and limits. The rows of a sorted pipeline are in order if its tasks are read in index order. */
 record OrderDistributor(Distributor distributor, StepBuilder step) {
@@ -76,16 +81,34 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
 
     /** A limited {@code row_number} returns its rows in order, from as many tasks as have ranges within the limit. */
     private Deferred distributeLargeTopN(Sort sort, long limit, Pipeline input) {
+        Window window = numberRows(sort, limit);
+        return new Deferred(
+                dropRowNumber(window.withInput(new WindowDistributor(distributor, step, window).addInputStage(input))));
+    }
+
+    private static Window numberRows(Sort sort, long limit) {
         WindowCall rowNumber = new WindowCall(
                 WindowInvocation.ROW_NUMBER,
                 List.of(),
                 WindowInvocation.WHOLE_PARTITION,
                 WindowModifiers.NONE,
                 SimpleType.BIGINT);
-        Window window = new Window(sort.input(), List.of(), sort.keys(), List.of(rowNumber), limit);
-        return new Deferred(new Project(
-                window.withInput(new WindowDistributor(distributor, step, window).addInputStage(input)),
-                List.copyOf(Expressions.referenceAll(sort.getOutputTypes()))));
+        return new Window(
+                sort.input(), List.of(), sort.keys(), List.of(rowNumber), limit == Long.MAX_VALUE ? null : limit);
+    }
+
+    private static Project dropRowNumber(PlanNode numbered) {
+        List<Type> types = numbered.getOutputTypes();
+        return new Project(numbered, List.copyOf(Expressions.referenceAll(types.subList(0, types.size() - 1))));
+    }
+
+    /** Skips a large offset in the tasks that sort the ranges. */
+    private Distribution distributeOffset(Sort sort, long offset, long endRow) {
+        Window window = numberRows(sort, Math.min(endRow, Objects.requireNonNullElse(sort.limit(), Long.MAX_VALUE)));
+        Expression rowNumber = Expressions.referenceAll(window.getOutputTypes()).getLast();
+        PlanNode rows =
+                dropRowNumber(new Filter(window, Calls.compare(Operators.LESS_THAN, Calls.bigint(offset), rowNumber)));
+        return distributor.distribute(rows, List.of());
     }
 
     /** Takes three steps: save the rows with a sample, partition them by the sample's quantiles, and sort each range. */
@@ -108,6 +131,9 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
      */
     Distribution distributeLimit(Limit limit) {
         long neededRowCount = LongMath.saturatedAdd(limit.offset(), limit.count());
+        if (limit.input() instanceof Sort sort && limit.offset() > 0 && !fitsOneTask((double) neededRowCount)) {
+            return distributeOffset(sort, limit.offset(), neededRowCount);
+        }
         List<PlanNode> rounds = getSavedRounds(limit.input());
         if (!rounds.isEmpty()
                 && rounds.stream()
