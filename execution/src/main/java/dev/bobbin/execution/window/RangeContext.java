@@ -97,8 +97,12 @@ final class RangeContext {
                 default -> compareRanges(new LongRange(index, index), new LongRange(start, end - 1));
             });
         } else if (unit == WindowFrame.Unit.RANGE) {
-            LongRange bounds = summarizeEvaluated(column).prefixes();
             int keyColumn = window.orderKeys().getFirst().column();
+            LongRange values = summarizeEvaluated(column).prefixes();
+            // A null has an extreme prefix, and its bound is at the row's peers.
+            LongRange bounds = values.minimum() == Long.MIN_VALUE || values.maximum() == Long.MAX_VALUE
+                    ? values.span(summarizeEvaluated(keyColumn).prefixes())
+                    : values;
             Arrays.setAll(
                     sides,
                     index -> compareRanges(
