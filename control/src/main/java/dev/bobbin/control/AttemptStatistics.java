@@ -9,6 +9,7 @@ import java.util.List;
  * @param elapsedMillis the time from its start to its end, without the time in the worker's queue
  * @param slotMillis the sum of its morsels' times, and the time from the end of the last one to its own
  * @param maxMorselMillis the time of its slowest morsel
+ * @param maxMorselOutputBytes the largest output of one morsel
  * @param memoryWaitMillis the time before its start in which its worker had a free slot for it, but no memory
  * @param inputWaitMillis the part of {@code slotMillis} in which its operators waited for the spool, a shared input or a table's storage
  * @param syncMillis the part in which its complete output was being made durable
@@ -22,6 +23,7 @@ public record AttemptStatistics(
         long elapsedMillis,
         long slotMillis,
         long maxMorselMillis,
+        long maxMorselOutputBytes,
         long cpuMillis,
         long memoryWaitMillis,
         long inputWaitMillis,
@@ -35,7 +37,7 @@ public record AttemptStatistics(
     /** Returns the statistics of an attempt of which only the times are known. */
     public static AttemptStatistics ofTimes(long elapsedMillis, long slotMillis, long cpuMillis) {
         return new AttemptStatistics(
-                elapsedMillis, slotMillis, elapsedMillis, cpuMillis, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+                elapsedMillis, slotMillis, elapsedMillis, 0, cpuMillis, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
     }
 
     public AttemptStatistics withoutOperators() {
@@ -43,6 +45,7 @@ public record AttemptStatistics(
                 elapsedMillis,
                 slotMillis,
                 maxMorselMillis,
+                maxMorselOutputBytes,
                 cpuMillis,
                 memoryWaitMillis,
                 inputWaitMillis,

@@ -22,7 +22,7 @@ class WorkerControlMessageTest {
                 2,
                 Failure.of(StandardErrorCode.DIVISION_BY_ZERO, "Division by zero"),
                 null,
-                new AttemptStatistics(1, 7, 8, 2, 0, 0, 0, 3, 4, 5, 6, 0, List.of()));
+                new AttemptStatistics(1, 7, 8, 9, 2, 0, 0, 0, 3, 4, 5, 6, 0, List.of()));
         Register register = new Register(
                 3,
                 new WorkerInfo("w1", "r1", "localhost", 0, 4, 100, 200),

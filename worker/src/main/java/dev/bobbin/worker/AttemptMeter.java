@@ -89,6 +89,7 @@ final class AttemptMeter {
                         .mapToLong(MorselRun::getElapsedNanos)
                         .max()
                         .orElse(0)),
+                usages.stream().mapToLong(MorselRun.Usage::outputBytes).max().orElse(0),
                 sumMillis(morsels, MorselRun::getCpuNanos) + NANOSECONDS.toMillis(writerCpuNanos),
                 memoryWaitTime.elapsed().toMillis(),
                 sumMillis(retained, MorselRun::getBlockedNanos) + sumMillis(usages, MorselRun.Usage::storageWaitNanos),

@@ -4,7 +4,7 @@ import com.google.common.base.Stopwatch;
 import dev.bobbin.control.AttemptPriority;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.plan.stage.TaskInputs;
-import dev.bobbin.worker.output.BlockSink;
+import dev.bobbin.worker.output.ChunkSink;
 import dev.bobbin.worker.output.TaskRunner;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,6 +44,7 @@ final class MorselRun {
     private long scannedRowCount;
     private long scannedBytes;
     private long writtenFileBytes;
+    private volatile long outputBytes;
 
     /** @param offset its index within the attempt */
     MorselRun(Attempt attempt, int offset) {
@@ -226,10 +227,12 @@ final class MorselRun {
         return result;
     }
 
-    record Usage(long storageWaitNanos, long scannedRowCount, long scannedBytes, long writtenFileBytes) {}
+    record Usage(
+            long storageWaitNanos, long scannedRowCount, long scannedBytes, long writtenFileBytes, long outputBytes) {}
 
     synchronized Usage getUsage() {
-        return new Usage(storageWaitTime.elapsed().toNanos(), scannedRowCount, scannedBytes, writtenFileBytes);
+        return new Usage(
+                storageWaitTime.elapsed().toNanos(), scannedRowCount, scannedBytes, writtenFileBytes, outputBytes);
     }
 
     /** {@code onSlotIdle} runs whenever another morsel may start beside this one. */
@@ -259,9 +262,10 @@ final class MorselRun {
         }
         TaskInputs inputs = attempt.decodeInputs(offset);
         try (AttemptEnvironment environment = new AttemptEnvironment(context, this, inputs, onSlotIdle)) {
-            BlockSink sink = attempt.getOutput().openMorsel(offset, environment::await);
+            ChunkSink sink = attempt.getOutput().openMorsel(offset, environment::await);
             TaskRunner.Result computed = new ThreadControl(environment::yieldIfNeeded, environment::checkArraySize)
                     .call(() -> runner.run(inputs, environment, sink));
+            outputBytes = sink.getSizeBytes();
             environment.reportProgress(1);
             return computed;
         }

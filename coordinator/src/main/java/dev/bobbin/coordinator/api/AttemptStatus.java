@@ -24,6 +24,6 @@ public record AttemptStatus(
         long outputBytes,
         @Nullable Io io,
         @Nullable Failure failure) {
-    /** The time for which an attempt waited for its input and output, and what it read from tables and wrote to them. */
-    public record Io(long blockedMillis, long scannedRowCount, long scannedBytes, long writtenBytes) {}
+    /** The sum of the times of an attempt's morsels, the time for which they waited for input and output, and what they read from tables and wrote to them. */
+    public record Io(long slotMillis, long blockedMillis, long scannedRowCount, long scannedBytes, long writtenBytes) {}
 }

@@ -10,7 +10,7 @@ import java.util.List;
  * @param taskCount the saved tasks, plus one for each other morsel
  * @param totalTaskMillis the slot time of the saved tasks
  * @param maxTaskMillis the time of the slowest morsel
- * @param maxTaskOutputBytes the largest output of one task, which shows skew
+ * @param maxTaskOutputBytes the largest output of one morsel, which shows skew
  * @param operators empty unless the query is EXPLAIN ANALYZE
  */
 public record StageStatus(

@@ -47,6 +47,8 @@ final class StatusEndpoints {
     private record AttemptReport(
             int stageId,
             int taskIndex,
+            int morselCount,
+            @Nullable Long slotMillis,
             String workerId,
             AttemptState state,
             boolean speculative,
@@ -249,6 +251,8 @@ final class StatusEndpoints {
         return new AttemptReport(
                 taskId.stageId(),
                 taskId.taskIndex(),
+                attempt.morselCount(),
+                attempt.io() == null ? null : attempt.io().slotMillis(),
                 attempt.workerId(),
                 attempt.state(),
                 attempt.speculative(),

@@ -59,12 +59,13 @@ final class RunReport {
                         Locale.ROOT,
                         """
                         Stage %d%s
-                            Tasks: %d, Failed attempts: %d, Start: %d ms, Elapsed: %d ms, CPU: %d ms, Longest task: %d ms
-                            Output: %d rows (%s), Largest task output: %s
+                            Tasks: %d, Morsels: %d, Failed attempts: %d, Start: %d ms, Elapsed: %d ms, CPU: %d ms, Longest morsel: %d ms
+                            Output: %d rows (%s), Largest morsel output: %s
                         """,
                         stage.stageId(),
                         stage.inputStageIds().isEmpty() ? "" : ", reads stages " + stage.inputStageIds(),
                         stage.taskCount(),
+                        stage.morselCount(),
                         stage.failedAttemptCount(),
                         startMillis - details.status().statistics().createdEpochMillis(),
                         endMillis - startMillis,

@@ -27,7 +27,7 @@ public record StageTotals(
         long writtenBytes,
         long outputRowCount,
         long outputBytes,
-        long maxTaskOutputBytes,
+        long maxMorselOutputBytes,
         long peakMemoryBytes,
         long spilledBytes) {
     static final StageTotals ZERO = new StageTotals(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
@@ -53,7 +53,7 @@ public record StageTotals(
                 writtenBytes + firstSave * used.writtenBytes(),
                 outputRowCount + firstSave * attempt.outputRowCount(),
                 outputBytes + firstSave * attempt.outputBytes(),
-                Math.max(maxTaskOutputBytes, firstSave * attempt.outputBytes()),
+                Math.max(maxMorselOutputBytes, firstSave * used.maxMorselOutputBytes()),
                 Math.max(peakMemoryBytes, used.peakMemoryBytes()),
                 spilledBytes + firstSave * used.spilledBytes());
     }

@@ -598,6 +598,7 @@ final class SimulatedWorker extends SimulatedProcess {
                                                         .mapToLong(morsel -> morsel.endMillis - morsel.startMillis)
                                                         .max()
                                                         .orElseThrow(),
+                                                succeeded.output().sizeBytes() / succeeded.morselCount(),
                                                 attempt.getDurationMillis(),
                                                 0,
                                                 attempt.morsels.stream()

@@ -38,6 +38,7 @@ public record QueryReport(
             String plan,
             int taskCount,
             int savedTaskCount,
+            @Nullable Integer savedMorselCount,
             int failedAttemptCount,
             long cpuMillis,
             long totalTaskMillis,
@@ -61,6 +62,8 @@ public record QueryReport(
     public record AttemptEntry(
             int stageId,
             int taskIndex,
+            @Nullable Integer morselCount,
+            @Nullable Long slotMillis,
             String workerId,
             String state,
             boolean speculative,

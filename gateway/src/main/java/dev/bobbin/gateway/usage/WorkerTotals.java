@@ -6,10 +6,11 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
- * Sums over a worker's attempts. An attempt's time is compared with the median of the saved attempts of its stage, so that a worker
+ * Sums over a worker's attempts. An attempt's time for each morsel is compared with the median of the saved attempts of its stage, so that a worker
  * with long tasks does not look slow. The mean of those ratios is geometric, so that one skewed task does not decide it.
  *
  * @param weightMillis the sum of the medians, by which the ratios are weighted
@@ -74,7 +75,9 @@ record WorkerTotals(long attemptCount, long failureCount, long weightMillis, dou
     }
 
     private static long getDurationMillis(QueryReport.AttemptEntry attempt) {
-        return Math.max(1, attempt.endEpochMillis() - attempt.startEpochMillis());
+        long slotMillis =
+                Objects.requireNonNullElse(attempt.slotMillis(), attempt.endEpochMillis() - attempt.startEpochMillis());
+        return Math.max(1, slotMillis / Objects.requireNonNullElse(attempt.morselCount(), 1));
     }
 
     private WorkerTotals add(WorkerTotals other) {

@@ -188,15 +188,16 @@ function formatSkew(maximum, sum, count) {
  */
 function measureTaskTimes(stage, attempts, summary) {
   const now = summary.createdEpochMillis + summary.elapsedMillis;
-  const running = attempts.filter((attempt) => attempt.state === "RUNNING");
+  const running = attempts.filter((attempt) => attempt.state === "RUNNING" && (attempt.morselCount ?? 1) === 1);
+  const savedCount = stage.savedMorselCount ?? stage.savedTaskCount;
   const runningMillis = [...Map.groupBy(running, (attempt) => attempt.taskIndex).values()]
     .map((task) => now - Math.min(...task.map((attempt) => attempt.startEpochMillis)))
-    .filter((millis) => millis > stage.totalTaskMillis / Math.max(1, stage.savedTaskCount));
+    .filter((millis) => millis > stage.totalTaskMillis / Math.max(1, savedCount));
   const maxMillis = runningMillis.reduce((maximum, millis) => Math.max(maximum, millis), stage.maxTaskMillis);
   const totalMillis = runningMillis.reduce((sum, millis) => sum + millis, stage.totalTaskMillis);
   return {
     slowest: formatDuration(maxMillis) + (maxMillis > stage.maxTaskMillis ? " (running)" : ""),
-    skew: formatSkew(maxMillis, totalMillis, stage.savedTaskCount + runningMillis.length),
+    skew: formatSkew(maxMillis, totalMillis, savedCount + runningMillis.length),
   };
 }
 
@@ -292,11 +293,12 @@ function renderStages(stages, attempts, summary) {
       Duration: (stage) => formatSpan(attemptsByStageId.get(stage.stageId) ?? [], summary),
       Tail: (stage) => formatTail(stage, attemptsByStageId.get(stage.stageId) ?? []),
       CPU: (stage) => formatDuration(stage.cpuMillis),
-      "Slowest task": (stage) => getTaskTimes(stage).slowest,
+      "Slowest morsel": (stage) => getTaskTimes(stage).slowest,
       "Time skew": (stage) => getTaskTimes(stage).skew,
       "Output rows": (stage) => formatCount(stage.outputRowCount),
       Output: (stage) => formatBytes(stage.outputBytes),
-      "Output skew": (stage) => formatSkew(stage.maxTaskOutputBytes, stage.outputBytes, stage.savedTaskCount),
+      "Output skew": (stage) =>
+        formatSkew(stage.maxTaskOutputBytes, stage.outputBytes, stage.savedMorselCount ?? stage.savedTaskCount),
       Plan: (stage) => createElement("code", {}, stage.plan),
     }),
   );

@@ -62,6 +62,8 @@ interface Stage {
   plan: string;
   taskCount: number;
   savedTaskCount: number;
+  /** Absent in the history of release 0.5.0 and earlier, whose tasks had one morsel. */
+  savedMorselCount?: number | null;
   failedAttemptCount: number;
   cpuMillis: number;
   totalTaskMillis: number;
@@ -87,6 +89,7 @@ interface SlotTime {
 interface Attempt {
   stageId: number;
   taskIndex: number;
+  morselCount?: number | null;
   workerId: string;
   state: string;
   speculative: boolean;

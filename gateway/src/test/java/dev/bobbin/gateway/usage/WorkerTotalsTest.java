@@ -21,7 +21,7 @@ class WorkerTotalsTest {
 
     private static QueryReport.AttemptEntry createAttempt(
             int stageId, String workerId, String state, long millis, String error) {
-        return new QueryReport.AttemptEntry(stageId, 0, workerId, state, false, 1, 1 + millis, 0, error);
+        return new QueryReport.AttemptEntry(stageId, 0, null, null, workerId, state, false, 1, 1 + millis, 0, error);
     }
 
     private static WorkerTotals sumAttempts(String workerId, QueryReport.AttemptEntry... attempts) {
@@ -43,6 +43,18 @@ class WorkerTotalsTest {
 
         assertThat(totals.attemptCount()).isEqualTo(4);
         assertThat(Math.exp(totals.weightedLogRatio() / totals.weightMillis())).isBetween(3.99, 4.01);
+    }
+
+    @Test
+    void workerWithLargerTasksIsNotSlower() {
+        WorkerTotals totals = sumAttempts(
+                "large",
+                createAttempt(0, "small", "SAVED", 100, ""),
+                createAttempt(0, "small", "SAVED", 100, ""),
+                new QueryReport.AttemptEntry(0, 2, 40, 4000L, "large", "SAVED", false, 1, 1001, 0, null));
+
+        assertThat(totals.weightMillis()).isEqualTo(100);
+        assertThat(totals.weightedLogRatio()).isZero();
     }
 
     @Test

@@ -455,7 +455,7 @@ class WebUiIT {
         awaitText("Scan shipments");
 
         assertThat(readFirstRow("stages"))
-                .contains(entry("Slowest task", "100.0 s (running)"), entry("Time skew", "10.0×"));
+                .contains(entry("Slowest morsel", "100.0 s (running)"), entry("Time skew", "10.0×"));
         assertThat(getText()).contains("25%, about 90.0 s left");
         assertThat(browser.getTitle()).isEqualTo("25% · wait · " + getId(running) + " · Bobbin");
     }

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Copies the blocks of one morsel into chunks, whose bounds depend on the blocks alone. */
-final class ChunkSink implements BlockSink {
+public final class ChunkSink implements BlockSink {
     /** Below half of the smallest region of the garbage collector, from which an array is allocated in the old generation. */
     private static final int CHUNK_BYTES = 256 << 10;
 
@@ -15,6 +15,7 @@ final class ChunkSink implements BlockSink {
     private IntStream.Builder partitions = IntStream.builder();
     private ByteBuffer bytes = ByteBuffer.allocate(0);
     private int lastPartition;
+    private long blockBytes;
 
     ChunkSink(int morselOffset, Consumer<OutputChunk> consumer) {
         this.morselOffset = morselOffset;
@@ -32,9 +33,15 @@ final class ChunkSink implements BlockSink {
                             Math.max(bytes.position() + sizeBytes, Math.min(CHUNK_BYTES, 4 * bytes.capacity())))
                     .put(bytes.flip());
         }
+        blockBytes += data.remaining();
         bytes.putInt(rowCount).putInt(data.remaining()).put(data);
         partitions.add(partition);
         lastPartition = partition;
+    }
+
+    /** Returns the size of the blocks so far. */
+    public long getSizeBytes() {
+        return blockBytes;
     }
 
     @Override

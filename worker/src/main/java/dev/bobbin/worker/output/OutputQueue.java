@@ -82,7 +82,7 @@ public final class OutputQueue implements AutoCloseable {
     }
 
     /** @param waiter blocks until a future is complete, while the writing thread is behind */
-    public BlockSink openMorsel(int morselOffset, Consumer<CompletableFuture<?>> waiter) {
+    public ChunkSink openMorsel(int morselOffset, Consumer<CompletableFuture<?>> waiter) {
         return new ChunkSink(morselOffset, chunk -> addChunk(chunk, waiter));
     }
 

@@ -340,7 +340,7 @@ final class StatusReporter {
                 totals.maxMorselMillis(),
                 totals.outputRowCount(),
                 totals.outputBytes(),
-                totals.maxTaskOutputBytes(),
+                totals.maxMorselOutputBytes(),
                 SlotAccounting.computeSlotTime(
                         stage, context.getState().getKnownWorkers(), query.getCreatedEpochMillis()),
                 sumOperators(stage));
@@ -373,6 +373,7 @@ final class StatusReporter {
                 attempt.outputRowCount(),
                 attempt.outputBytes(),
                 new AttemptStatus.Io(
+                        attempt.statistics().slotMillis(),
                         attempt.statistics().inputWaitMillis()
                                 + attempt.statistics().syncMillis(),
                         attempt.statistics().scannedRowCount(),
