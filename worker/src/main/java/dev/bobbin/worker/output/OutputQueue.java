@@ -25,12 +25,12 @@ public final class OutputQueue implements AutoCloseable {
     /** A larger run makes larger blocks, but is sent later. */
     private static final long TARGET_BLOCK_BYTES = 128 << 10;
 
-    /** A run with less for each partition is worth collecting on the local disk. */
+    /** The first run has this for each partition, even if that needs the local disk. */
     private static final long MIN_BLOCK_BYTES = 16 << 10;
 
     private static final long MIN_BACKLOG_BYTES = 4 << 20;
 
-    private final long runBytes;
+    private final long maxRunBytes;
     private final OutputMemory memory;
     private final BlockFile spillFile;
 
@@ -60,6 +60,10 @@ public final class OutputQueue implements AutoCloseable {
     @GuardedBy("this")
     private long orderedBytes;
 
+    /** The size of the next run. It doubles, so that a small task sends its output early, and a large one has large blocks. */
+    @GuardedBy("this")
+    private long runBytes;
+
     @GuardedBy("this")
     private boolean writing;
 
@@ -74,7 +78,8 @@ public final class OutputQueue implements AutoCloseable {
 
     public OutputQueue(Fragment fragment, int morselCount, OutputMemory memory, SpillSpace spillSpace) {
         long partitionCount = fragment.output().getPartitionCount();
-        runBytes = Math.clamp(
+        runBytes = partitionCount * MIN_BLOCK_BYTES;
+        maxRunBytes = Math.clamp(
                 fragment.taskMemoryBytes() / 4, partitionCount * MIN_BLOCK_BYTES, partitionCount * TARGET_BLOCK_BYTES);
         this.morselCount = morselCount;
         this.memory = memory;
@@ -91,7 +96,7 @@ public final class OutputQueue implements AutoCloseable {
         while (true) {
             CompletableFuture<Void> progress;
             synchronized (this) {
-                if (orderedBytes < runBytes + Math.max(runBytes, MIN_BACKLOG_BYTES)
+                if (orderedBytes < runBytes + Math.max(maxRunBytes, MIN_BACKLOG_BYTES)
                         && memory.tryReserve(chunk.getSizeBytes())) {
                     chunksInMemory.add(chunk);
                     enqueueChunk(chunk);
@@ -166,6 +171,7 @@ public final class OutputQueue implements AutoCloseable {
                 sentMorselCount = run.getLast().getMorselOffset() + 1;
             }
             orderedBytes -= sizeBytes;
+            runBytes = run.isEmpty() ? runBytes : Math.min(maxRunBytes, 2 * runBytes);
             isLast = finishedPrefixLength == morselCount && orderedChunks.isEmpty();
             writing = true;
         }

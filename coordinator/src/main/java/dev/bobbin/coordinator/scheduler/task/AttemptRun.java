@@ -75,6 +75,7 @@ final class AttemptRun {
     private long startEpochMillis;
 
     private long lastProgressMillis;
+    private long lastAdvanceMillis;
     private AttemptProgress progress;
     private double recentCpuShare;
     private long writtenBytes;
@@ -225,6 +226,11 @@ final class AttemptRun {
         return lastProgressMillis;
     }
 
+    /** Returns when its input fraction last grew. */
+    long getLastAdvanceMillis() {
+        return Math.max(startMillis, lastAdvanceMillis);
+    }
+
     /** An attempt whose next morsel is queued counts as active while any attempt on its worker makes progress. */
     long getLastActivityMillis() {
         boolean isQueued = progress.startedMorselCount() == progress.finishedMorselCount()
@@ -277,6 +283,9 @@ final class AttemptRun {
             startEpochMillis = context.getEpochMillis() - reported.elapsedMillis();
             startMillis = nowMillis - reported.elapsedMillis();
             phase = phase.checkTransition(Phase.RUNNING, id);
+        }
+        if (reported.fraction() > progress.fraction()) {
+            lastAdvanceMillis = nowMillis;
         }
         long cpuDeltaMillis = reported.cpuMillis() - progress.cpuMillis();
         recentCpuShare = (double) cpuDeltaMillis

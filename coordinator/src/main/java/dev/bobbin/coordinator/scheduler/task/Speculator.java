@@ -73,12 +73,7 @@ final class Speculator {
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         for (AttemptRun attempt : stragglers) {
             TaskRun task = attempt.getTask();
-            if (attempt.canShorten(true)) {
-                // While other tasks wait, a slow worker's running morsels delay nothing.
-                boolean abandonsRunning = stage.getQueue(TaskQueue.NEW).isEmpty()
-                        || !attempt.canShorten(false)
-                        || isStarved(attempt, stageSpeed);
-                attempt.shorten(abandonsRunning, context);
+            if (endEarly(attempt, stageSpeed)) {
                 continue;
             }
             // The limit counts tasks, so it does not apply to one whose speculative attempt straggles too.
@@ -99,6 +94,29 @@ final class Speculator {
         if (!sharedStall && !redistributeMorsels(stage) && speculativeCount < speculationLimit) {
             duplicateLastTasks(stage, speculationLimit - speculativeCount, minAgeMillis);
         }
+    }
+
+    /**
+     * Returns false if the straggler should be duplicated instead. Abandoned morsels lose their work, whereas a duplicate races with them, but it
+     * also repeats the finished ones.
+     */
+    private boolean endEarly(AttemptRun attempt, StageSpeed stageSpeed) {
+        if (attempt.canShorten(false)) {
+            attempt.shorten(false, context);
+            return true;
+        }
+        if (!attempt.canShorten(true)
+                || attempt.getMorselCount() <= attempt.getWorker().getInfo().threadCount()) {
+            return false;
+        }
+        double morselMillis = stageSpeed.estimateMeanMillis(attempt);
+        if (attempt.estimateRemainingMillis() > MIN_SLOWDOWN * morselMillis
+                || context.getMillis() - attempt.getLastAdvanceMillis()
+                        > MIN_SLOWDOWN * morselMillis + WorkerControlMessage.HEARTBEAT_INTERVAL_MILLIS
+                || isStalled(attempt)) {
+            attempt.shorten(true, context);
+        }
+        return true;
     }
 
     /** Takes unstarted morsels for the idle threads from the attempts that would end last, and returns whether there were any. */
