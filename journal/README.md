@@ -14,6 +14,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Faults that the first scheduler did not notice](failure-detection.md)
 - [Recovery that weighs its cost](recovery-cost.md)
 - [The cost of a lost rack and of slow nodes](fault-cost.md)
+- [Tasks of many morsels](morsels.md)
 - [Stragglers](stragglers.md)
 - [Machines that come and go](machine-churn.md)
 - [Who waits for a slot](slots.md)

@@ -1,6 +1,70 @@
 # Tasks of many morsels
 
-## Question for separate machines
+## Problem
 
-On one machine, requests and commits are cheap, and all workers are equally fast. Do tasks of many morsels remove the idle time and the input waits
-on machines of unequal speed with a slow network, and what do faults then cost? Eighteen machines show that.
+In 0.5.0 a task was one thread with a fixed input, and also the unit of every request, object and commit. On 250 machines the main shuffle kept 60% of
+linear, consumers waited for input in 17 to 52% of their slot time, and six queries kept the scheduler's thread 70% busy. Tuning the sizes of tasks
+([stage shapes](stage-shapes.md), [stage tails](stage-tails.md)) had not moved that.
+
+## Design
+
+The planned task became the *morsel*. A task is a range of morsels that the scheduler chooses. [Reading](task-fetches.md) has its own entry.
+
+| Question | Options | Choice |
+|---|---|---|
+| When is a range logged? | Before its first attempt; or with the attempt's end | With the end. A stage starts as one task, and each record divides it at its attempt's bounds, so forming a task costs no round trip. A commit that overlaps another range is discarded. A new leader divides its tasks by the ranges that workers report. |
+| How do parts inherit retries? | A counter; or copies of the failed attempts | Copies, with short messages. The budget, the memory rules and the error's text then needed no change. |
+| How does the planner divide a saved stage? | By producer morsel, with each morsel's size in the log and a tag in each frame; or by byte offset | By byte offset. It needs no tags and no sizes for each morsel, and divides a hot key evenly whichever producers hold it. |
+| In which order are blocks written? | As they come, with an order in the index; or in morsel order | In morsel order. A recomputed object then has the same blocks, and an early end leaves no garbage in the object. Output that waits for an earlier morsel stays in a tenth of the heap, or else on disk. |
+| Who writes? | Whichever morsel's thread finds a full run; or one more thread | One more thread. An abandoned morsel would otherwise stop in the middle of a run. It starts only when the first run is ready. |
+| How large is a task? | | A third of the worker's share of the waiting morsels, at least its idle threads, and at most 4 s. A long stage may use a 32nd of its time, up to a tenth of the worker's uptime, which keeps tasks short where workers are killed often. |
+| How large is a morsel? | Waves that halve toward the end, as before; or equal ones | Equal ones. Their number for each thread is the square root of its work over twice the fixed work. `StageShapes` went from 37 constants to 8. |
+
+Runs and blocks never depend on the number of morsels that a task was given, since a task that ends early must equal its recomputation. So a task of one morsel
+cannot skip the merge. Instead the first run is small, and each next one doubles.
+
+## Measurements
+
+**Equal morsels by themselves** (c2673bf0 against 9ece881e's change; 32 cores, four workers, three alternating runs, answers equal to each build's first):
+
+| Sum of medians, s | Tapering waves | Equal morsels |
+|---|---|---|
+| `tuning`, scale 8 | 6.71, 6.69, 5.99 | 6.46, 6.15, 5.83 |
+| TPC-H SF10 | 5.59, 5.98, 5.65 | 5.69, 6.12, 5.60 |
+| `lookups` | 0.53, 0.62, 0.53 | 0.57, 0.55, 0.56 |
+| `shuffle`, `sf100` | 15.9, 15.4, 16.4 | 15.3, 13.2, 15.9 |
+| CPU time of all attempts | 1,461, 1,412, 1,416 | 1,507, 1,484, 1,431 |
+
+That is no gain beyond the noise, and 1 to 5% more CPU time. It was kept because it deletes the block budget.
+
+**Question for separate machines.** On one machine, requests and commits are cheap, and all workers are equally fast. What do the new tasks gain on machines of
+unequal speed with a slow network, and what do faults then cost? The runs used 18 machines of 4 cores, in the order of the columns, once each. The first new build
+had tasks of many morsels, one fetch, equal morsels and the Vector API. The second also had buckets, and the two corrections below.
+
+| Seconds; tasks | New | 0.5.0 | New, second | 0.5.0 | Second, with 2% failures and 2% stragglers |
+|---|---|---|---|---|---|
+| `shuffle`, `sf1000` | 45.5; 888 | 44.0; 3,625 | 47.9; 959 | 46.5 | 48.3 |
+| `running_balance`, `sf288` | 6.1; 410 | 5.5; 1,842 | 6.0 | 5.6 | 6.6 |
+| `segment_exceptions` | 3.1; 306 | 2.9; 953 | 3.3 | 2.9 | 3.3 |
+| `value_percentiles` | 2.7; 377 | 2.5; 1,563 | 2.6 | 2.6 | 2.6 |
+| `lane_medians` | 1.7; 200 | 1.8; 851 | 1.7 | 1.9 | 2.0 |
+| `customer_sessions` | 3.1; 263 | 2.4; 1,043 | 3.1 | 2.6 | 3.0 |
+| `depot_reach` | 1.9; 293 | 1.8; 1,174 | 2.4 | 1.9 | 2.7 |
+
+All exact values were equal in all runs. The one floating-point sum differs between builds, and has the same bits with and without faults. With the standard fault mix,
+in which three workers and one spool node were killed at 18 s, `shuffle` took 49.3 s on warmer JVMs, and recomputed nothing.
+
+**So tasks are a quarter as many and faults are cheap, but 18 machines are 3% slower in `shuffle`, and up to 29% in the short queries.** The cores of both builds were 9% idle
+in `shuffle`: 55% were the worker's, 14% the spool's and its system time, 17% the network's and 5% the host's in 0.5.0, and 53, 14, 17 and 6% in the first new build. Tails and input
+waits, which this design removes, are small at that size. Whether it pays on 250 machines is not measured yet. What is slower:
+
+- Planning takes 20 to 120 ms more.
+- A stage's last morsel takes as long as any other, about 1.3 s beside the network's threads, where the last wave's tasks took 0.2 to 0.9 s.
+- A stage of one morsel for each thread gives a machine four adjacent morsels. If those are the heavy ones, or the machine is slow, the stage ends 0.2 s later.
+
+## What failed
+
+- **Abandoning a straggler's running morsels** was the first answer to every straggler. In a stage of one wave it discarded three nearly finished morsels, and started
+  them again 0.46 s after the others. Such an attempt now gets a duplicate, which races with it. Only a task of several waves abandons morsels.
+- **Runs of 128 kB for each partition** from the start made a small task send everything at its end. The effect of the doubling runs could not be told from the noise.
+- The simulation with morsels found an older defect: a clock step of 858 ms at an election counted toward a query's time limit.
