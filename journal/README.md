@@ -32,6 +32,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Failing or waiting by projected output](spool-projection.md)
 - [The block codec](block-codec.md)
 - [Sharing and bypassing exchanges](sharing-and-bypassing-exchanges.md)
+- [Runtime filters of a billion keys, and useless ones](large-runtime-filters.md)
 - [Small blocks](small-blocks.md)
 - [Read requests on 1,000 machines](read-requests.md)
 
@@ -76,6 +77,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Fitting a worker into 512 MB](worker-memory.md)
 - [Workers with far more tasks than cores](oversubscribed-workers.md)
 - [Group tables](group-tables.md)
+- [The Vector API, and what else the kernels could gain](vector-kernels.md)
 - [Join payload rows, and the profile of a whole worker](join-payload-rows.md)
 - [Parallel join builds, and sorts with many ties](join-builds-and-tied-sorts.md)
 - [Partitioning once](partition-groups.md)

@@ -22,3 +22,10 @@ therefore stays for such inputs, and for those that cannot be copied.
 
 **Deciding in `GroupingSetPlanner`** would have been shorter than matching its output later, but it runs before joins are ordered, when no
 input can be called cheap. It was not built.
+
+## Narrow streams above a join
+
+Two counts and two plain calls above a join of 12 million rows took 3.0 s with the expansion, and saved 71 MB. With a stage for each count, written by hand, they saved 41 MB, and took 4.3 s because the
+join ran three times. Without two of those runs that would be about 2.2 s. It needs a stage with several outputs, which was not built.
+
+An expanded row of their own for the plain calls cut that exchange from 47 to 33 MB with a partitioned join, but four such queries took 3 to 31% longer, in one run.

@@ -51,6 +51,12 @@ was not timed by itself.
 In a profile of a partitioned `CREATE TABLE AS` with PLAIN integers, the writer had 45% of the samples, of which zstd at level 1
 was over half. Encoding the shuffle had 27%, and the scan 10%.
 
+## Text that arrives as a dictionary
+
+Copying and hashing each row's text was a fifth of a write. If a batch has at least two rows for each entry of its dictionary, the page now stores and hashes an entry once. A cache from
+batch to batch would also save that, but each open file would need one. Three `CREATE TABLE AS` statements took 5.9, 5.4 and 6.2 CPU seconds before, and 4.9, 5.0 and 5.2 after, in three starts side by side on a shared machine.
+The second build also had the [vector kernels](vector-kernels.md), which are about a tenth of that gain by the profile.
+
 ## Against parquet-java
 
 The writer is worth its code only if it clearly beats the library. Both wrote the same 409,600 rows from vectors to one row
