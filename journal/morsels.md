@@ -18,7 +18,7 @@ The planned task became the *morsel*. A task is a range of morsels that the sche
 | In which order are blocks written? | As they come, with an order in the index; or in morsel order | In morsel order. A recomputed object then has the same blocks, and an early end leaves no garbage in the object. Output that waits for an earlier morsel stays in a tenth of the heap, or else on disk. |
 | Who writes? | Whichever morsel's thread finds a full run; or one more thread | One more thread. An abandoned morsel would otherwise stop in the middle of a run. It starts only when the first run is ready. |
 | How large is a task? | | A third of the worker's share of the waiting morsels, at least its idle threads, and at most 4 s. A long stage may use a 32nd of its time, up to a tenth of the worker's uptime, which keeps tasks short where workers are killed often. |
-| How large is a morsel? | Waves that halve toward the end, as before; or equal ones | Equal ones. Their number for each thread is the square root of its work over twice the fixed work. `StageShapes` went from 37 constants to 8. |
+| How large is a morsel? | Waves that halve toward the end, as before; or equal ones | Equal ones. Their number for each thread is the square root of its work over twice the fixed work. `StageShapes` keeps 9 constants, and `PartitionCounts` has those of the partitions. |
 
 Runs and blocks never depend on the number of morsels that a task was given, since a task that ends early must equal its recomputation. So a task of one morsel
 cannot skip the merge. Instead the first run is small, and each next one doubles.
