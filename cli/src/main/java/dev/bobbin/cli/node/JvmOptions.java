@@ -5,6 +5,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.config.SecurityConfig;
+import dev.bobbin.core.vector.Simd;
 import dev.bobbin.gateway.config.GatewayConfig;
 import dev.bobbin.worker.WorkerConfig;
 import java.lang.management.ManagementFactory;
@@ -95,6 +96,8 @@ public final class JvmOptions {
                                 "-XX:-G1UseAdaptiveIHOP",
                                 // The pause of a full collection can exceed the election timeout.
                                 "-XX:+ExplicitGCInvokesConcurrent",
+                                // The planner samples tables, and the Vector API is very slow until it is optimized.
+                                "-D" + Simd.SCALAR_PROPERTY + "=true",
                                 "-Xms256m",
                                 formatSize("-Xmx", scaleMemory(4, 16 * GIB)));
                     case WORKER -> createWorkerOptions(configuration);

@@ -20,10 +20,16 @@ public final class Simd {
     /** A CPU with narrower vectors cannot compress lanes, and the JDK emulates that far more slowly than a scalar loop. */
     private static final int MIN_VECTOR_BITS = 256;
 
+    /** The system property that leaves all rows to the scalar loops, in a process that never runs a kernel for long enough to compile it. */
+    public static final String SCALAR_PROPERTY = "bobbin.scalar-kernels";
+
+    private static final boolean IS_SCALAR =
+            INTS.vectorBitSize() < MIN_VECTOR_BITS || Boolean.getBoolean(SCALAR_PROPERTY);
+
     private Simd() {}
 
     /** Returns how many of {@code count} values a loop over {@link #INTS} or {@link #LONGS} takes. */
     public static int getLoopBound(int count) {
-        return INTS.vectorBitSize() < MIN_VECTOR_BITS ? 0 : INTS.loopBound(count);
+        return IS_SCALAR ? 0 : INTS.loopBound(count);
     }
 }
