@@ -10,6 +10,7 @@ import com.google.common.primitives.Ints;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.Types;
 import dev.bobbin.core.vector.ArrayVector;
 import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.LongVector;
@@ -291,7 +292,8 @@ public final class ArrayFunctions {
 
     /** Returns whether two non-null values of {@code type} are equal exactly if they are not distinct. */
     private static boolean hasSimpleEquality(Type type) {
-        return type.getRepresentation() == Representation.LONG || type.getRepresentation() == Representation.BYTES;
+        return (type.getRepresentation() == Representation.LONG || type.getRepresentation() == Representation.BYTES)
+                && !Types.hasNan(type);
     }
 
     private static RowFunction createContains(BoundCall call) {
