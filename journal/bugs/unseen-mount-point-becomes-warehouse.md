@@ -35,5 +35,7 @@
 - **The proof, checked again:** Take two machines with the same files, on one of which a script is run later. The command has the same inputs on both, and must succeed on the other.
   The check also lacks direct autofs maps and units outside `/etc/systemd/system`. No attempt was made for those: distributions ship units that stay unmounted, such as `tmp.mount`.
 - **The operator states it:** The proof assumes that the command has no other input. It now needs `--mount` or `--no-mount`, and the checks of empty directories, of the mount
-  table and of an earlier release's node files are deleted with their tests (`CreateWarehouseCommandTest.refusesAnUndeclaredMountPointThatHoldsAFile`). The first `up` must work
-  without options, so its state directory is checked only under `--mount`; `LocalWarehousesTest.aFirstStartRefusesAStateDirectoryThatIsAnEmptyMountPoint` is expected to fail.
+  table and of an earlier release's node files are deleted with their tests (`CreateWarehouseCommandTest.refusesAnUndeclaredMountPointThatHoldsAFile`).
+- **The state directory of `up`:** It was exempt at first, which lost 0.5.0's refusal of a declared mount. It now needs the statement too, except where no mount can be missing: its nearest
+  existing directory is the root of a file system or contains the running program. A temporary directory is exempt as well, since nothing there is meant to last. Refusing only empty
+  directories would miss a mount point that holds a file (`LocalWarehousesTest.aFirstStartRefusesAStateDirectoryOnAMissingMount`). The cost is one option at the first start elsewhere.

@@ -64,9 +64,10 @@ public final class LocalDeployment {
         StateDirectory namedDirectory =
                 new StateDirectory(stateDirectory.toAbsolutePath().normalize());
         Map<String, String> sharedProperties = options.createSharedProperties(namedDirectory.getWarehouseDirectory());
+        LocalWarehouses.checkStateDirectory(namedDirectory, options.mounts);
         StateDirectory directory =
                 new StateDirectory(Files.createDirectories(stateDirectory).toRealPath());
-        try (FileChannel lock = FileChannel.open(directory.root().resolve("lock"), CREATE, WRITE)) {
+        try (FileChannel lock = FileChannel.open(directory.getLockFile(), CREATE, WRITE)) {
             if (lock.tryLock() == null
                     || find(stateDirectory).filter(LocalDeployment::isRunning).isPresent()) {
                 throw new CommandException("A deployment is already running in --state-dir %s; stop it with bobbin down"

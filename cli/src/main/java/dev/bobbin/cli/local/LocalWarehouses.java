@@ -1,6 +1,7 @@
 package dev.bobbin.cli.local;
 
 import com.google.common.base.Joiner;
+import com.google.common.base.Strings;
 import dev.bobbin.cli.node.ConfigurationFiles;
 import dev.bobbin.cli.node.PrivateDirectories;
 import dev.bobbin.cli.support.CommandException;
@@ -10,6 +11,7 @@ import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.config.Configuration;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -17,10 +19,28 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Creates a local deployment's warehouses at its first start, and remembers their IDs for the later ones. */
 final class LocalWarehouses {
     private LocalWarehouses() {}
+
+    /** Precedes the first write to {@code directory}, which later starts recognize by its lock file. */
+    static void checkStateDirectory(StateDirectory directory, MountOptions mounts) throws IOException {
+        if (Files.notExists(directory.getLockFile())) {
+            mounts.checkStateDirectory(
+                    directory.root(),
+                    Stream.of(System.getProperty("java.io.tmpdir"), System.getenv("TMPDIR"))
+                            .filter(path -> !Strings.isNullOrEmpty(path))
+                            .map(Path::of)
+                            .toList(),
+                    Path.of(URI.create(LocalWarehouses.class
+                            .getProtectionDomain()
+                            .getCodeSource()
+                            .getLocation()
+                            .toString())));
+        }
+    }
 
     /** Adds the ID of each warehouse for which {@code sharedProperties} has none. */
     static void addWarehouseIds(StateDirectory directory, Map<String, String> sharedProperties, MountOptions mounts)

@@ -42,6 +42,10 @@ record StateDirectory(Path root) {
         return topology.nodes().stream().map(this::getNode).toList();
     }
 
+    Path getLockFile() {
+        return root.resolve("lock");
+    }
+
     ManagedProcess getSupervisor() {
         return new ManagedProcess(getSupervisorDirectory());
     }

@@ -1,6 +1,7 @@
 package dev.bobbin.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.cli.node.ConfigurationFiles;
@@ -9,7 +10,6 @@ import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.http.Json;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +19,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalWarehousesTest {
@@ -135,10 +136,33 @@ class LocalWarehousesTest {
         assertThat(mountPoint).isEmptyDirectory();
     }
 
-    @Test
-    @ExpectedFailure("unseen-mount-point-becomes-warehouse")
-    void aFirstStartRefusesAStateDirectoryThatIsAnEmptyMountPoint() {
-        assertThatThrownBy(this::getWarehouseId).hasMessageContaining("has no warehouse in");
+    @ParameterizedTest
+    @CsvSource({"'', false", "'', true", ".bobbin, false", "new/state, true"})
+    void aFirstStartRefusesAStateDirectoryOnAMissingMount(String relativePath, boolean hasFile) throws IOException {
+        Path mountPoint = Files.createDirectory(root.resolve("data"));
+        if (hasFile) {
+            Files.createFile(mountPoint.resolve("NOT_MOUNTED"));
+        }
+        Path directory = mountPoint.resolve(relativePath);
+
+        assertThatThrownBy(() -> checkStateDirectory(directory)).hasMessageContainingAll("is new", "--no-mount");
+        assertThatThrownBy(() -> checkStateDirectory(directory, "--mount=" + mountPoint))
+                .hasMessageContaining("no other file system is mounted");
+        assertThatCode(() -> checkStateDirectory(directory, "--no-mount")).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".bobbin", "new/state", "tmp/existing", "/dev/shm/bobbin-new-state"})
+    void aStateDirectoryNeedsNoOptionIfItIsTemporaryMountedOrBesideTheProgram(String path) throws IOException {
+        Files.createDirectories(root.resolve("tmp/existing"));
+
+        assertThatCode(() -> checkStateDirectory(root.resolve(path))).doesNotThrowAnyException();
+    }
+
+    private void checkStateDirectory(Path directory, String... options) throws IOException {
+        DeploymentOptions.parse(List.of(options))
+                .mounts
+                .checkStateDirectory(directory, List.of(root.resolve("tmp")), root.resolve("lib/bobbin-cli.jar"));
     }
 
     @Test
