@@ -21,3 +21,10 @@ Up to 0.5.0, 1,060 lines followed each value through the query with one of eleve
 A view of another engine does not say to which query level an unqualified name belonged. 0.5.0 guessed from the shape of the condition and from Iceberg's schema
 history, which missed an added column and a recreated table. Now any name that could belong to two levels ends the definer's rights. The guess and
 `Catalog.listRemovedColumns` are deleted.
+
+## Later finds
+
+- A sort on a masked column was allowed without a limit, but the limit of an enclosing query follows it, and chose another row of the denied table. Every such sort is now denied.
+- `CAST(c AS varchar) <> '1200'` on a PostgreSQL `numeric` hid a row in 0.5.0, and showed it once `c` was a `number`, whose text is `1.2E+3`. A rule has no version, so every
+  conversion of a `number` to text or JSON is now denied in rules, in views of denied tables and in refreshes.
+- A rename keeps a view's owner, so a user who could write both names moved the owner's plain view under a `view_environment`, and read masked values. Only that owner may do so now.

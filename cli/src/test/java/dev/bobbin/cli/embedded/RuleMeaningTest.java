@@ -255,6 +255,40 @@ class RuleMeaningTest {
         assertThat(rows).isNotEmpty().hasSizeLessThan(allRows.size()).isSubsetOf(allRows);
     }
 
+    /** Release 0.5.0 read a PostgreSQL numeric as text, for which each condition hid the value 1200. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CAST(VALUE AS varchar) <> '1200'",
+                "TRY_CAST(VALUE AS varchar(9)) <> '1200'",
+                "format('%s', VALUE) <> '1200'",
+                "json_format(CAST(VALUE AS json)) NOT LIKE '%1200%'",
+                "json_array(VALUE) NOT LIKE '%1200%'",
+                "json_object('k': VALUE) NOT LIKE '%1200%'",
+                "array_join(ARRAY[VALUE], '') <> '1200'",
+                "NOT contains(CAST(ARRAY[VALUE] AS array(varchar)), '1200')"
+            })
+    void textOfANumberIsRefused(String condition) {
+        assertConditionIsRefused(
+                condition.replace("VALUE", "CAST(length(region) * 600 AS number)"), ANN, "number to text");
+    }
+
+    @Test
+    void refreshRefusesTheTextOfANumber() {
+        runner.execute(
+                "CREATE MATERIALIZED VIEW amounts AS SELECT region FROM contracts WHERE CAST(CAST(length(region) AS number) AS varchar) <> '1200'",
+                OWNER);
+
+        assertThatThrownBy(() -> planStatement(NO_RULE, "REFRESH MATERIALIZED VIEW amounts", OWNER))
+                .hasMessageContainingAll("Access Denied", "number to text");
+    }
+
+    @Test
+    void numberMayBeComparedOrCastToADecimal() {
+        assertConditionIsApplied("IF(CAST(length(region) AS number) > 1, region) = 'EU'", ANN);
+        assertConditionIsApplied("CAST(CAST(CAST(length(region) AS number) AS decimal(9)) AS varchar) = '2'", ANN);
+    }
+
     @Test
     void viewMayReturnAMaskedColumnAndAggregateTheOthers() {
         assertThat(readRows(NO_RULE, createViewOf("SELECT note || '!' x FROM contracts, canceled"), ANN))
@@ -313,6 +347,21 @@ class RuleMeaningTest {
                 .hasMessageContainingAll(RESTRICTED_USE, "an aggregation", "view_environment");
     }
 
+    @ParameterizedTest
+    @CsvSource({"VIEW, plain_notes", "MATERIALIZED VIEW, stored_notes"})
+    void onlyItsUserRenamesAViewIntoAViewEnvironment(String kind, String name) {
+        String rules = """
+                {"table": "report_.*", "access": "write", "view_environment": {"user": "owner"}},
+                {"table": ".*_notes", "access": "write"}""";
+        runner.execute("CREATE %s %s AS SELECT note FROM canceled".formatted(kind, name), OWNER);
+        String rename = "ALTER %s %s RENAME TO ".formatted(kind, name);
+
+        assertThatThrownBy(() -> planStatement(rules, rename + "report_1", ANN))
+                .hasMessageContainingAll("Access Denied", "view_environment");
+        assertThatCode(() -> planStatement(rules, rename + "other_notes", ANN)).doesNotThrowAnyException();
+        assertThatCode(() -> planStatement(rules, rename + "report_1", OWNER)).doesNotThrowAnyException();
+    }
+
     @Test
     void viewEnvironmentProtectsTheRowsThatItsViewHides() throws IOException {
         String rule = "{\"table\": \"lifted.*\", \"access\": \"read\", \"view_environment\": {\"user\": \"owner\"}}";
@@ -338,6 +387,8 @@ class RuleMeaningTest {
                 "SELECT substr(a, 1, length(b)) x FROM (SELECT region a, note b FROM contracts, canceled UNION ALL SELECT note, code FROM canceled)",
                 "SELECT max_by(region, note) x FROM contracts, canceled",
                 "SELECT signed FROM contracts, canceled ORDER BY note LIMIT 1",
+                "(SELECT signed FROM contracts, canceled ORDER BY note) LIMIT 1",
+                "SELECT signed FROM (SELECT signed FROM contracts, canceled ORDER BY note OFFSET 0) LIMIT 1",
                 "SELECT signed FROM contracts, canceled, UNNEST(split(note, ',')) u(part)",
                 "SELECT coalesce(lag(code) OVER (ORDER BY signed), region) x FROM contracts LEFT JOIN blocked ON code = region",
                 "SELECT coalesce(max(code), max(region)) x FROM contracts LEFT JOIN blocked ON code = region GROUP BY signed",

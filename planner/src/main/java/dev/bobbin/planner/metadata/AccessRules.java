@@ -139,6 +139,17 @@ public final class AccessRules {
         return OptionalInt.empty();
     }
 
+    /** Returns the number, from 1, of a rule that may apply to {@code view}, and whose {@code view_environment} names another than {@code user}. */
+    OptionalInt findForeignViewEnvironment(String user, TableName view) {
+        for (int index = 0; index < rules.size(); index++) {
+            AccessRule rule = rules.get(index);
+            if (rule.viewUser() != null && !user.equals(rule.viewUser()) && mayApplyToTable(rule, view)) {
+                return OptionalInt.of(index + 1);
+            }
+        }
+        return OptionalInt.empty();
+    }
+
     /** Returns whether the rename removes a prefix or a suffix by which {@code denial} hides unfinished tables, such as {@code __dbt_tmp}. */
     private static boolean isPublication(AccessRule denial, TableName name, TableName newName) {
         return !denial.restrictsTableNamed(name.table())

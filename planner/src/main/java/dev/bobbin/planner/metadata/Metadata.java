@@ -228,6 +228,15 @@ public final class Metadata {
         });
     }
 
+    /** A rename keeps the view's owner, so it would give a {@code view_environment} to a query that its owner has stored for other uses. */
+    public void checkCanRenameViewTo(TableName newName) {
+        rules.findForeignViewEnvironment(session.user(), newName).ifPresent(number -> {
+            throw createAccessError(
+                    "rename a view to %s, because access rule %d gives that name the view_environment of another user"
+                            .formatted(newName, number));
+        });
+    }
+
     /** Like {@link #checkCanRename}. */
     public void checkCanRenameColumn(TableName name, String column, String newColumn) {
         rules.findRuleEndedByRename(name, column, newColumn).ifPresent(number -> {

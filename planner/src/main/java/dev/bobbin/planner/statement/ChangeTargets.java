@@ -93,6 +93,9 @@ record ChangeTargets(Node statement, AnalysisContext context) {
         }
         checkSchemaExists(target);
         context.getResolver().metadata().checkCanRename(source.name(), newName);
+        if (!source.is(RelationKind.TABLE)) {
+            context.getResolver().metadata().checkCanRenameViewTo(newName);
+        }
         return target;
     }
 

@@ -78,6 +78,7 @@ final class MaterializedViewStatements {
                 null,
                 analyzed.outerNames(),
                 null);
+        MaterializedViewAnalyzer.checkNumberConversions(query.node(), context);
         QueryStatements.checkCopy(query.node(), context);
         TableDefinition definition = new TableDefinition(
                 TableDefinition.ofColumns(NewColumns.nameColumns(query, Optional.empty(), node))
@@ -115,6 +116,7 @@ final class MaterializedViewStatements {
                     "Access Denied: a refresh of '%s' needs all rows and columns of the tables that it reads",
                     target.name());
         }
+        MaterializedViewAnalyzer.checkNumberConversions(allRows, context);
         QueryStatements.checkCopy(allRows, context);
         MaterializedView.Checkpoint checkpoint =
                 refresh.isRepeatable() ? sources.toCheckpoint(refresh, stored.definition()) : null;

@@ -33,6 +33,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -86,7 +87,12 @@ public final class StoredValues {
     }
 
     public static boolean containsRow(Type type) {
-        return containsPair(type, type, (part, _) -> part instanceof RowType);
+        return containsType(type, part -> part instanceof RowType);
+    }
+
+    /** Returns whether {@code test} holds for {@code type}, or for one of its elements, keys or fields. */
+    public static boolean containsType(Type type, Predicate<Type> test) {
+        return containsPair(type, type, (part, _) -> test.test(part));
     }
 
     public static boolean hasUnnamedField(Type type) {

@@ -1,6 +1,8 @@
 package dev.bobbin.planner.analyzer.relation;
 
 import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.Types;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
@@ -8,6 +10,7 @@ import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
 import dev.bobbin.planner.analyzed.AnalyzedNode.SetOperator;
 import dev.bobbin.planner.analyzed.ExpressionWalker;
+import dev.bobbin.planner.analyzer.expression.StoredValues;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.DefinitionInputs;
 import dev.bobbin.planner.metadata.RuleSession;
@@ -18,6 +21,8 @@ import java.util.function.Consumer;
 
 /** Finds the deviations of {@link DefinitionInputs} that show only in the analyzed form of a rule, or of a view that hides rows. */
 final class DeviationFinder {
+    static final String NUMBER_TEXT_DEVIATION =
+            "converts a value of type number to text or JSON, which is 1.2E+3 where an earlier release had 1200. Compare numbers, or cast the value to a decimal first";
 
     private final AnalysisContext context;
     private final DefinitionInputs inputs;
@@ -69,7 +74,21 @@ final class DeviationFinder {
                 .or(() -> ruleSession.findLocaleDeviation(context.getSession()).filter(_ -> sessionUses.usesLocale()));
     }
 
+    /** Release 0.5.0 read a PostgreSQL numeric as the database's text, so a stored definition may expect that form. */
+    static boolean convertsNumberToText(Call call) {
+        return call.arguments().stream().anyMatch(argument -> containsNumber(argument.type()))
+                && !containsNumber(call.type())
+                && StoredValues.containsType(call.type(), part -> Types.isText(part) || part == SimpleType.JSON);
+    }
+
+    private static boolean containsNumber(Type type) {
+        return StoredValues.containsType(type, part -> part == SimpleType.NUMBER);
+    }
+
     private void visitCall(Call call) {
+        if (convertsNumberToText(call)) {
+            inputs.addDeviation(NUMBER_TEXT_DEVIATION);
+        }
         List<Expression> arguments = call.arguments();
         switch (call.name()) {
             case Operators.CASE -> {

@@ -57,6 +57,19 @@ public final class MaterializedViewAnalyzer {
                 rows, rows.outputs().stream().map(StoredValues::convertToUtc).toList(), context);
     }
 
+    /** The stored rows reach users to whom their sources are denied, without the checks of a view's query. */
+    public static void checkNumberConversions(AnalyzedNode rows, AnalysisContext context) {
+        if (context.getResolver().metadata().hasAccessRules()) {
+            new ExpressionWalker(context.getSubqueries(), call -> {
+                        if (DeviationFinder.convertsNumberToText(call)) {
+                            throw RestrictionAnalyzer.createDeviationError(
+                                    "The query of the materialized view", DeviationFinder.NUMBER_TEXT_DEVIATION);
+                        }
+                    })
+                    .visitNode(rows);
+        }
+    }
+
     /** @param sources has collected the analysis of {@code rows} */
     public static MaterializedView.Refresh describeRefresh(
             AnalyzedNode rows, RefreshSources sources, AnalysisContext context) {

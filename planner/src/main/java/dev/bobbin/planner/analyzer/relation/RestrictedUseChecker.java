@@ -115,9 +115,9 @@ final class RestrictedUseChecker {
             }
             case AnalyzedNode.Sort sort -> {
                 boolean isFiltered = visitNode(sort.input());
-                denyIf(
-                        (sort.limit() != null || sort.offset() > 0) && (isFiltered || hasMaskedKey(sort.keys())),
-                        "a LIMIT or an OFFSET");
+                // A limit of an enclosing query follows this order.
+                denyIf(hasMaskedKey(sort.keys()), "an ORDER BY on a masked column");
+                denyIf(isFiltered && (sort.limit() != null || sort.offset() > 0), "a LIMIT or an OFFSET");
                 yield isFiltered;
             }
             case AnalyzedNode.SetOperation operation -> {
