@@ -7,6 +7,8 @@ import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.filesystem.LocalStorage;
+import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +40,20 @@ public record ForeignClaims(StorageClaims claims) {
 
     public void checkFiles(List<String> files) {
         checkDirectories(files.stream().map(IcebergLocations::getParent).collect(Collectors.toSet()));
+        files.forEach(this::checkLinkTarget);
+    }
+
+    /** No collector, not even this cluster's, takes a link to a file for a use of that file. */
+    private void checkLinkTarget(String file) {
+        if (LocalStorage.findPath(file).filter(Files::isSymbolicLink).isPresent()) {
+            String target = new RealLocations().resolveDirectory(file);
+            if (!claims.listAllOwners(IcebergLocations.getParent(target)).isEmpty()) {
+                throw new BobbinException(
+                        StandardErrorCode.NOT_SUPPORTED,
+                        "%s is a symbolic link to %s, which is in claimed storage and may be deleted. Name the target instead, or copy the rows with CREATE TABLE AS or INSERT"
+                                .formatted(file, target));
+            }
+        }
     }
 
     private void checkDirectories(Set<String> directories) {

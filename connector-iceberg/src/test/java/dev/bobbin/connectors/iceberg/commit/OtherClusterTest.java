@@ -78,6 +78,19 @@ class OtherClusterTest extends CatalogFixture {
         assertRefused(prepareAdoption("add_files"), warehouse);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesASymbolicLinkToAClaimedFile(boolean isOwner) throws IOException {
+        if (isOwner) {
+            connectAs(Lakehouse.OWNER);
+        }
+        dataFile = Files.createSymbolicLink(
+                Files.createDirectory(root.resolve("links")).resolve("link.parquet"), dataFile);
+        Write adoption = prepareAdoption("add_files");
+
+        assertThatThrownBy(() -> other.execute(adoption)).hasMessageContaining("is a symbolic link to");
+    }
+
     @Test
     void anImportFailsIfAnOwnerThatCannotWriteItsListHasBegunTheDeletion() throws IOException {
         insertIntoClaimedDataDirectory();
