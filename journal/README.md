@@ -35,6 +35,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Runtime filters of a billion keys, and useless ones](large-runtime-filters.md)
 - [Small blocks](small-blocks.md)
 - [Read requests on 1,000 machines](read-requests.md)
+- [An order of reading that ignores task boundaries](slice-order.md)
+- [One fetch for the morsels of a task](task-fetches.md)
 
 ## Planning
 
