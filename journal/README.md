@@ -83,6 +83,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Join payload rows, and the profile of a whole worker](join-payload-rows.md)
 - [Parallel join builds, and sorts with many ties](join-builds-and-tied-sorts.md)
 - [Partitioning once](partition-groups.md)
+- [Buckets and text codes in exchanges](exchange-buckets.md)
 
 ## Tables and files
 

@@ -55,7 +55,8 @@ class HashBucketTest {
                 "SELECT a.mixed_key, b.long_key, a.n, b.n FROM a LEFT JOIN b ON a.mixed_key = b.mixed_key",
                 "SELECT a.short_key, a.long_key, b.long_key, b.n FROM a JOIN b ON a.short_key = b.short_key AND a.long_key < b.long_key",
                 "SELECT short_key, long_key, lag(long_key) OVER (PARTITION BY short_key ORDER BY n), n FROM a",
-                "SELECT short_key, max(long_key), min(short_key), count(*) FROM a GROUP BY 1"
+                "SELECT short_key, max(long_key), min(short_key), count(*) FROM a GROUP BY 1",
+                "SELECT short_key, n, count(*), sum(c) FROM (SELECT short_key, n % 6 n, count(*) c FROM a GROUP BY 1, 2) GROUP BY short_key, ROLLUP (n)"
             })
     void returnsTheRowsOfOneMorsel(String query) {
         String sql = TABLES + "SELECT count(*), checksum(ROW(c1, c2, c3, c4)) FROM (" + query + ") t(c1, c2, c3, c4)";

@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 final class HashAggregation {
     /** Dividing the groups pays only if they are far larger than the cache. */
     private static final int MAX_CACHED_GROUP_COUNT = 1 << 17;
+
+    /** Few rows share a group if that holds at any count above this. A larger table finds more duplicates, but outside the cache. */
+    private static final int MIN_SAMPLE_GROUP_COUNT = 1 << 15;
     /**
      * Below this ratio of groups to rows, many rows belong to an existing group, and copying them to partitions costs more
      * than their cache misses.
@@ -59,8 +62,11 @@ final class HashAggregation {
     private BatchSource consumeInput(BatchSource input) {
         try (input) {
             long rowCount = 0;
+            boolean hasFewDuplicates = false;
             for (Batch batch = input.next(); batch != null; batch = input.next()) {
-                if (depth < MAX_DEPTH && needsPartitioning(rowCount)) {
+                hasFewDuplicates |= states.getGroupCount()
+                        > Math.max(MIN_SAMPLE_GROUP_COUNT, MIN_PARTITIONED_GROUPS_PER_ROW * rowCount);
+                if (depth < MAX_DEPTH && needsPartitioning(hasFewDuplicates)) {
                     return consumeByPartition(Sources.prepend(batch, input));
                 }
                 if (memory.isOverLimit() && hasDistinctCall()) {
@@ -103,12 +109,10 @@ final class HashAggregation {
                 memory);
     }
 
-    private boolean needsPartitioning(long rowCount) {
+    private boolean needsPartitioning(boolean hasFewDuplicates) {
         int groupCount = states.getGroupCount();
         return (groupCount > 1 && memory.isOverLimit())
-                || (groupCount > MAX_CACHED_GROUP_COUNT
-                        && groupCount > MIN_PARTITIONED_GROUPS_PER_ROW * rowCount
-                        && !states.isDirectlyIndexed());
+                || (groupCount > MAX_CACHED_GROUP_COUNT && hasFewDuplicates && !states.isDirectlyIndexed());
     }
 
     private BatchSource toStates(BatchSource input) {

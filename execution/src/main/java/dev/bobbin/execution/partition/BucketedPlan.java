@@ -9,6 +9,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.node.Aggregate;
 import dev.bobbin.plan.node.ExchangeRead;
+import dev.bobbin.plan.node.Expand;
 import dev.bobbin.plan.node.Filter;
 import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.PlanNode;
@@ -117,9 +118,9 @@ public final class BucketedPlan {
                 yield padColumns(inputs, window.calls().size());
             }
             case Join join -> traceJoin(join, inputs);
-            case Union union -> {
+            case Union _, Expand _ -> {
                 evaluatedColumns.addAll(inputs);
-                yield listUnknown(union);
+                yield listUnknown(node);
             }
             default -> {
                 divisible = false;

@@ -5,7 +5,7 @@ package dev.bobbin.planner.adaptive;
  *
  * @param savedBytes the size of the exchanges
  * @param sizeBytes the decoded bytes that its operators hold in all
- * @param tableRowCount the rows of its hash tables or sorts in all
+ * @param tableRowCount the rows of its hash tables in all, or 0 for a sort, which gains nothing from buckets of their size
  */
 record HashDemand(double rowCount, double savedBytes, double sizeBytes, double tableRowCount) {
     static HashDemand ofRows(Estimate rows) {
@@ -13,7 +13,7 @@ record HashDemand(double rowCount, double savedBytes, double sizeBytes, double t
                 rows.rowCount(),
                 CostModel.estimateSavedBytes(rows),
                 rows.getSize().getSizeBytes(),
-                rows.rowCount());
+                0);
     }
 
     static HashDemand ofJoin(Estimate probe, Estimate build) {

@@ -35,11 +35,14 @@ record PartitionCounts(PlanningLimits limits, StageSettings settings) {
 
     private static final double MIN_FRAME_BYTES = 1 << 10;
 
-    /** The rows of a hash table or a sort that fits in the cache. */
-    private static final double CACHED_ROW_COUNT = 24_000;
+    /** The rows of a hash table that fits in the cache. */
+    private static final double CACHED_ROW_COUNT = 48_000;
+
+    /** An operator divides a larger bucket again, so such buckets would only cost bytes. */
+    private static final double MAX_USEFUL_ROW_COUNT = 128_000;
 
     /** The cache gets buckets only while their frames have this many rows. Smaller ones cost more bytes and time than it saves. */
-    private static final double MIN_CACHE_FRAME_ROW_COUNT = 400;
+    private static final double MIN_CACHE_FRAME_ROW_COUNT = 1000;
 
     /** Returns the base 2 logarithm of the partition count for {@code rows}, in an output without buckets. */
     int getPartitionBits(Estimate rows) {
@@ -62,10 +65,10 @@ record PartitionCounts(PlanningLimits limits, StageSettings settings) {
                         * OUTPUT_BUFFER_FRACTION
                         * CostModel.COMPRESSION_RATIO
                         / output.rowSize().getBytes());
-        double forCache = settings.hashPartitionCount() > 0
+        double maxCount = Long.highestOneBit((long) (runRowCount / MIN_CACHE_FRAME_ROW_COUNT));
+        double forCache = settings.hashPartitionCount() > 0 || demand.tableRowCount() > maxCount * MAX_USEFUL_ROW_COUNT
                 ? 1
-                : Math.min(demand.tableRowCount() / CACHED_ROW_COUNT, (double)
-                        Long.highestOneBit((long) (runRowCount / MIN_CACHE_FRAME_ROW_COUNT)));
+                : Math.min(demand.tableRowCount() / CACHED_ROW_COUNT, maxCount);
         return Math.max(getRequiredBits(demand), toBits(forCache));
     }
 
