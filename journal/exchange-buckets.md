@@ -55,6 +55,7 @@ Four workers of 8 threads on 32 quiet cores: `tuning` at scale 8 and `shuffle` a
 
 Neither change alone is clearly above the noise. An aggregate below a join on one key gained most, about 20%. On 18 machines, in one run beside other changes, frames from 400
 rows cost `shuffle` 2.5% of bytes and gained nothing. So the planner now keeps 1,000 rows a frame, and adds no buckets that the consumer would divide again.
+With that, a worker of 16 threads spools 0.7% more than before for `shuffle` at `sf10`, and 0.2% less for `tuning` at scale 2.
 
 | Failure | Cause | Change |
 |---|---|---|
