@@ -118,8 +118,13 @@ record DifferenceLimit(Expression minuend, Expression subtrahend, Expression lim
                 .map(Expression::type)
                 .allMatch(
                         type -> Types.isIntegral(type) || Types.isFloatingPoint(type) || type instanceof DecimalType)) {
-            return List.of(
-                    new DifferenceLimit(minuend, subtrahend, limit, CallProperties.canRejectArguments(difference)));
+            // A difference of wide decimals is rounded to a smaller scale.
+            Expression roundedLimit = difference.type() instanceof DecimalType type
+                            && type.scale() < Math.max(getScale(minuend), getScale(subtrahend))
+                    ? add(limit, createDouble(Math.pow(10, -type.scale())))
+                    : limit;
+            return List.of(new DifferenceLimit(
+                    minuend, subtrahend, roundedLimit, CallProperties.canRejectArguments(difference)));
         }
         return minuend.type().equals(subtrahend.type())
                         && (minuend.type() == SimpleType.DATE || minuend.type() instanceof TimestampType)
