@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
@@ -59,7 +60,7 @@ public final class ErrorDeferral {
     private final ColumnAllocator allocator;
     private final Estimator estimator;
     private final Evaluator evaluator;
-    private final Predicate<PrefixJoin> isCheaper;
+    private final BiPredicate<PrefixJoin, Integer> isCheaper;
     private final IdentityHashMap<JoinNode, NearestRows> nearestRowsByJoin = new IdentityHashMap<>();
 
     /** Those of the node that {@link #rewrite} enters next. */
@@ -71,7 +72,7 @@ public final class ErrorDeferral {
     /** @param forcesPrefixJoins whether inputs of any size get a {@link PrefixJoin} */
     public ErrorDeferral(
             ColumnAllocator allocator, Estimator estimator, Evaluator evaluator, boolean forcesPrefixJoins) {
-        this.isCheaper = prefix -> forcesPrefixJoins || prefix.isCheaperThanPairs(estimator);
+        this.isCheaper = (prefix, callCount) -> forcesPrefixJoins || prefix.isCheaperThanPairs(estimator, callCount);
         this.allocator = allocator;
         this.estimator = estimator;
         this.evaluator = evaluator;

@@ -30,7 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -44,7 +44,8 @@ record NearestRows(PrefixJoin prefix, int count, List<OrderKey> tieKeys) {
     private static final int MAX_COUNT = 100;
 
     /** Returns the join below {@code filter}, and its form. */
-    static Optional<Map.Entry<JoinNode, NearestRows>> find(FilterNode filter, Predicate<PrefixJoin> isCheaper) {
+    static Optional<Map.Entry<JoinNode, NearestRows>> find(
+            FilterNode filter, BiPredicate<PrefixJoin, Integer> isCheaper) {
         if (!(filter.input() instanceof WindowNode window)) {
             return Optional.empty();
         }
@@ -69,7 +70,9 @@ record NearestRows(PrefixJoin prefix, int count, List<OrderKey> tieKeys) {
                                 prefix.join().left().getOutputIds(), Columns.getIds(window.partitionKeys()))
                         && Columns.containsAll(
                                 prefix.join().right().getOutputIds(), Columns.getIds(OrderKey.getColumns(tieKeys))))
-                .filter(isCheaper)
+                .filter(prefix -> isCheaper.test(
+                        prefix,
+                        count.intValue() * prefix.join().right().getOutputs().size()))
                 .findFirst()
                 .map(prefix -> Map.entry((JoinNode) join, new NearestRows(prefix, count.intValue(), tieKeys)));
     }

@@ -163,15 +163,20 @@ record PrefixJoin(
                         .allMatch(limit -> limit.type().equals(upper.right().type()));
     }
 
-    /** The estimate of a join assumes uniform keys, and one frequent key suffices to make it quadratic. */
-    boolean isCheaperThanPairs(Estimator estimator) {
+    /**
+     * The estimate of a join assumes uniform keys, and one frequent key suffices to make it quadratic.
+     *
+     * @param callCount the number of window calls. Each is evaluated for the rows of both inputs, and costs about as much as a pair.
+     */
+    boolean isCheaperThanPairs(Estimator estimator, int callCount) {
         NodeEstimate left = estimator.estimate(join.left());
         NodeEstimate right = estimator.estimate(join.right());
         double pairCount = Math.max(
                 estimator.estimateRowCount(new JoinNode(
                         JoinKind.INNER, join.left(), join.right(), Lists.transform(keys, Equality::toExpression))),
                 countTopRows(left, Equality::left) * countTopRows(right, Equality::right));
-        double minFraction = PAIRS_PER_SORTED_ROW * (left.getRowCount() + right.getRowCount()) / pairCount;
+        double minFraction =
+                (PAIRS_PER_SORTED_ROW + callCount) * (left.getRowCount() + right.getRowCount()) / pairCount;
         return minFraction < 0.5
                 && (start == null
                         || minFraction

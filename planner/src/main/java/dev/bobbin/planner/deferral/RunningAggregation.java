@@ -27,7 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /**
  * An aggregation of the right rows of a {@link PrefixJoin} by keys of its left rows. Running aggregates compute the first step for each left
@@ -81,13 +81,14 @@ final class RunningAggregation {
     }
 
     static Optional<RunningAggregation> find(
-            AggregateNode aggregate, Predicate<PrefixJoin> isCheaper, ColumnAllocator allocator) {
+            AggregateNode aggregate, BiPredicate<PrefixJoin, Integer> isCheaper, ColumnAllocator allocator) {
         LogicalNode input = aggregate.input();
         while (input instanceof ComputeNode compute) {
             input = compute.input();
         }
         return PrefixJoin.streamForms(input)
-                .filter(isCheaper)
+                .filter(prefix ->
+                        isCheaper.test(prefix, aggregate.aggregations().size()))
                 .map(prefix -> new RunningAggregation(prefix, aggregate, allocator))
                 .filter(RunningAggregation::planSteps)
                 .findFirst();

@@ -1,17 +1,23 @@
 package dev.bobbin.planner.deferral;
 
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.TypeCoercion;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.plan.node.WindowModifiers;
+import dev.bobbin.planner.logical.AggregateNames;
 import dev.bobbin.planner.logical.Assignment;
 import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
+import dev.bobbin.planner.logical.ComputeBuilder;
 import dev.bobbin.planner.logical.ComputeNode;
 import dev.bobbin.planner.logical.Equality;
 import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.LogicalNode;
+import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.logical.OrderKey;
 import dev.bobbin.planner.logical.WindowInvocation;
 import dev.bobbin.planner.logical.WindowNode;
@@ -80,6 +86,38 @@ final class WindowInputs {
                 .uniteCopies(
                         List.of(leftBranch, rightBranch),
                         Columns.concat(leftBranch.getOutputs(), Columns.retain(rightBranch.getOutputs(), readIds)));
-        return window.withInput(ComputeNode.create(union, search.constants()));
+        LogicalNode input = ComputeNode.create(union, search.constants());
+        List<WindowInvocation> plainCalls = new ArrayList<>();
+        for (WindowInvocation call : calls) {
+            if (call.modifiers().distinct()) {
+                LogicalRelation marked =
+                        markFirstOccurrences(input, call.arguments().getFirst());
+                input = marked.node();
+                plainCalls.add(PrefixJoin.createCall(
+                        call.output(), AggregateNames.COUNT, marked.columns(), WindowModifiers.NONE, false));
+            } else {
+                plainCalls.add(call);
+            }
+        }
+        return new WindowNode(input, partitionKeys, orderKeys, plainCalls);
+    }
+
+    /**
+     * Adds a column that is null except in the first row of each non-null {@code value}. Its running count replaces {@code count(DISTINCT
+     * value)}, whose state would have to fit in the memory of one task.
+     */
+    private LogicalRelation markFirstOccurrences(LogicalNode input, ColumnReference value) {
+        ColumnReference number = allocator.allocate(SimpleType.BIGINT);
+        ComputeBuilder numbered = new ComputeBuilder(
+                allocator,
+                new WindowNode(
+                        input,
+                        Columns.concat(partitionKeys, List.of(value)),
+                        orderKeys,
+                        List.of(WindowInvocation.createRowNumber(number))));
+        Expression isFirst =
+                Calls.and(Calls.compare(Operators.EQUAL, number, Calls.bigint(1)), Calls.not(Calls.isNull(value)));
+        ColumnReference mark = numbered.add(Calls.choose(isFirst, Expression.TRUE, Calls.nullOf(SimpleType.BOOLEAN)));
+        return new LogicalRelation(numbered.build(), List.of(mark));
     }
 }

@@ -32,7 +32,11 @@ class InequalityJoinPlanTest {
     void windowReplacesThePairs(String sql) {
         PlanNode plan = plan(sql);
 
-        assertThat(findNodes(plan, Window.class)).isNotEmpty();
+        // The state of a DISTINCT call does not spill.
+        assertThat(findNodes(plan, Window.class))
+                .isNotEmpty()
+                .flatExtracting(Window::calls)
+                .noneMatch(call -> call.modifiers().distinct());
         assertThat(findNodes(plan, Join.class))
                 .allMatch(join ->
                         join.filter().equals(Expression.TRUE) && !join.keys().isEmpty());
@@ -67,6 +71,7 @@ class InequalityJoinPlanTest {
     @ValueSource(
             strings = {
                 "SELECT (SELECT count(*) FROM lineitem WHERE l_orderkey = o_orderkey AND l_shipdate > o_orderdate) FROM orders",
+                "SELECT s.* FROM (SELECT c_custkey FROM customer WHERE c_custkey <= 100), LATERAL (SELECT * FROM orders WHERE o_custkey <= c_custkey ORDER BY o_custkey DESC LIMIT 100) s",
                 "SELECT count(*) FROM orders a JOIN orders b ON b.o_orderkey BETWEEN a.o_orderkey - 9 AND a.o_orderkey"
             })
     void fewPairsForEachRowAreJoined(String sql) {
