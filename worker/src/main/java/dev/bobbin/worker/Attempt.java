@@ -79,7 +79,12 @@ final class Attempt {
                                 encoded -> RecordCodec.decode(encoded, TaskInputs.class)
                                         .slices())),
                 () -> getResources().spool());
-        output = new OutputQueue(stage.getFragment(), morselCount, context.outputMemory(), spillSpace);
+        output = new OutputQueue(
+                stage.getFragment(),
+                morselCount,
+                context.outputMemory(),
+                spillSpace::getDirectory,
+                spillSpace::tryReserve);
     }
 
     AttemptId getId() {

@@ -68,6 +68,15 @@ final class SpillQuota {
             return directory;
         }
 
+        /** For data that need not be spilled. It is refused above half of the limit, so that the operators keep the rest. */
+        boolean tryReserve(long sizeBytes) {
+            synchronized (SpillQuota.this) {
+                boolean fits = totalBytes + sizeBytes <= limitBytes / 2;
+                addUsedBytes(fits ? sizeBytes : 0);
+                return fits;
+            }
+        }
+
         @Override
         public void addUsedBytes(long sizeBytes) {
             synchronized (SpillQuota.this) {

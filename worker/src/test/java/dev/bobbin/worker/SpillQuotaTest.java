@@ -32,6 +32,19 @@ class SpillQuotaTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    @Test
+    void optionalSpillsLeaveHalfOfTheLimitToOperators(@TempDir Path directory) throws IOException {
+        SpillQuota quota = new SpillQuota(directory, 1000);
+        try (SpillQuota.Account output = quota.openAccount(createAttemptId(0));
+                SpillQuota.Account operators = quota.openAccount(createAttemptId(1))) {
+            assertThat(output.tryReserve(400)).isTrue();
+            assertThat(output.tryReserve(101)).isFalse();
+            operators.addUsedBytes(600);
+            assertThat(output.tryReserve(1)).isFalse();
+        }
+        assertThat(quota.openAccount(createAttemptId(2)).tryReserve(500)).isTrue();
+    }
+
     private static AttemptId createAttemptId(int taskIndex) {
         return new AttemptId(new TaskId(new QueryId("q_c1"), 0, taskIndex), 0, 1, 0);
     }

@@ -6,8 +6,8 @@ import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.execution.buffer.BlockFile;
-import dev.bobbin.execution.task.SpillSpace;
 import dev.bobbin.plan.stage.Fragment;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /**
  * Puts the output of a task's concurrent morsels in morsel order, and cuts it into runs for one writing thread. A run ends with the chunk
@@ -33,6 +35,7 @@ public final class OutputQueue implements AutoCloseable {
     private final long maxRunBytes;
     private final OutputMemory memory;
     private final BlockFile spillFile;
+    private final LongPredicate diskReservation;
 
     /** The chunks of the morsels after {@code finishedPrefixLength}, by morsel offset. */
     @GuardedBy("this")
@@ -76,14 +79,21 @@ public final class OutputQueue implements AutoCloseable {
     @GuardedBy("this")
     private CompletableFuture<Void> runWritten = new CompletableFuture<>();
 
-    public OutputQueue(Fragment fragment, int morselCount, OutputMemory memory, SpillSpace spillSpace) {
+    /** @param diskReservation tries to reserve bytes in {@code spillDirectory}, which the caller releases */
+    public OutputQueue(
+            Fragment fragment,
+            int morselCount,
+            OutputMemory memory,
+            Supplier<Path> spillDirectory,
+            LongPredicate diskReservation) {
         long partitionCount = fragment.output().getPartitionCount();
         runBytes = partitionCount * MIN_BLOCK_BYTES;
         maxRunBytes = Math.clamp(
                 fragment.taskMemoryBytes() / 4, partitionCount * MIN_BLOCK_BYTES, partitionCount * TARGET_BLOCK_BYTES);
         this.morselCount = morselCount;
         this.memory = memory;
-        spillFile = new BlockFile(spillSpace);
+        this.diskReservation = diskReservation;
+        spillFile = new BlockFile(spillDirectory::get);
     }
 
     /** @param waiter blocks until a future is complete, while the writing thread is behind */
@@ -91,7 +101,10 @@ public final class OutputQueue implements AutoCloseable {
         return new ChunkSink(morselOffset, chunk -> addChunk(chunk, waiter));
     }
 
-    /** Without memory, a chunk waits for the writing thread if that has work, and else is spilled, since an earlier morsel may take long. */
+    /**
+     * Without memory, a chunk waits for the writing thread if that has work, and else is spilled, since an earlier morsel may take long.
+     * Without disk space either, it waits for the earlier morsels. The first unfinished morsel then exceeds the memory by one run.
+     */
     private void addChunk(OutputChunk chunk, Consumer<CompletableFuture<?>> waiter) {
         while (true) {
             CompletableFuture<Void> progress;
@@ -103,7 +116,13 @@ public final class OutputQueue implements AutoCloseable {
                     return;
                 }
                 if (!writing && orderedBytes < runBytes) {
-                    break;
+                    if (diskReservation.test(chunk.getSizeBytes())) {
+                        break;
+                    }
+                    if (chunk.getMorselOffset() <= finishedPrefixLength) {
+                        enqueueChunk(chunk);
+                        return;
+                    }
                 }
                 progress = runWritten;
             }
@@ -135,6 +154,7 @@ public final class OutputQueue implements AutoCloseable {
             earlyChunks.removeAll(++finishedPrefixLength).forEach(this::enqueueChunk);
         }
         signalWriter();
+        signalMorsels();
     }
 
     /** Drops the morsels from {@code minMorselCount} on, apart from a finished prefix and any that was partly sent. Returns the new count. */

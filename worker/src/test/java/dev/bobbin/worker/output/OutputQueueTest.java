@@ -3,7 +3,6 @@ package dev.bobbin.worker.output;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.bobbin.execution.task.SpillSpace;
 import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.plan.stage.StageOutput;
@@ -15,8 +14,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Interleaves the blocks of a task's morsels at random on one thread, with random memory and early ends. */
@@ -76,19 +80,53 @@ class OutputQueueTest {
                 .containsExactly(tuple(0, 50), tuple(3, 100));
     }
 
+    /** The morsels start in reverse order, so that the later ones take the memory. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void morselsWithoutDiskSpaceWaitForEarlierOnesAndWriteTheSameBlocks() {
+        for (int seed = 0; seed < 40; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            List<List<OutputBlock>> morsels =
+                    Stream.generate(() -> createBlocks(random)).limit(6).toList();
+            OutputQueue queue = new OutputQueue(
+                    FRAGMENT, morsels.size(), new OutputMemory(1L << random.nextInt(20)), () -> directory, _ -> false);
+            List<WrittenBlock> blocks = new ArrayList<>();
+
+            try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (int offset :
+                        IntStream.range(0, morsels.size()).boxed().toList().reversed()) {
+                    executor.execute(() -> {
+                        BlockSink sink = queue.openMorsel(offset, CompletableFuture::join);
+                        morsels.get(offset)
+                                .forEach(block -> sink.accept(
+                                        block.partition(),
+                                        block.rowCount(),
+                                        block.data().duplicate()));
+                        sink.flush();
+                        queue.finishMorsel(offset);
+                    });
+                }
+                RunWriter writer = createWriter(blocks);
+                do {
+                    queue.awaitRun().join();
+                } while (queue.writeRun(writer));
+            }
+
+            assertThat(directory).isEmptyDirectory();
+            List<WrittenBlock> expected = new ArrayList<>();
+            var _ = writeTask(morsels, random, false, expected);
+            assertThat(blocks).as("seed %d", seed).isEqualTo(expected);
+        }
+    }
+
     /** Returns the number of morsels that were saved. */
     private int writeTask(
             List<List<OutputBlock>> morsels, SplittableRandom random, boolean shortens, List<WrittenBlock> blocks) {
         long memoryBytes = 1L << random.nextInt(12, 24);
         OutputMemory memory = new OutputMemory(memoryBytes);
-        RunWriter writer = new RunWriter(FRAGMENT.output(), (partition, parts) -> {
-            ByteBuffer data = ByteBuffer.allocate(OutputBlock.sumSizeBytes(parts));
-            parts.forEach(part -> data.put(part.data()));
-            blocks.add(new WrittenBlock(
-                    partition, parts.stream().mapToInt(OutputBlock::rowCount).sum(), data.flip()));
-        });
+        RunWriter writer = createWriter(blocks);
         int morselCount = morsels.size();
-        OutputQueue queue = new OutputQueue(FRAGMENT, morselCount, memory, createSpillSpace());
+        OutputQueue queue = new OutputQueue(FRAGMENT, morselCount, memory, () -> directory, _ -> true);
         Map<Integer, BlockSink> sinks = new HashMap<>();
         int[] nextBlockIndexes = new int[morselCount];
         for (boolean hasMoreRuns = true; hasMoreRuns; ) {
@@ -116,16 +154,13 @@ class OutputQueueTest {
         return morselCount;
     }
 
-    private SpillSpace createSpillSpace() {
-        return new SpillSpace() {
-            @Override
-            public Path getDirectory() {
-                return directory;
-            }
-
-            @Override
-            public void addUsedBytes(long sizeBytes) {}
-        };
+    private static RunWriter createWriter(List<WrittenBlock> blocks) {
+        return new RunWriter(FRAGMENT.output(), (partition, parts) -> {
+            ByteBuffer data = ByteBuffer.allocate(OutputBlock.sumSizeBytes(parts));
+            parts.forEach(part -> data.put(part.data()));
+            blocks.add(new WrittenBlock(
+                    partition, parts.stream().mapToInt(OutputBlock::rowCount).sum(), data.flip()));
+        });
     }
 
     private static List<OutputBlock> createBlocks(SplittableRandom random) {
