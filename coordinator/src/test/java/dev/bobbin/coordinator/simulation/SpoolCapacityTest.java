@@ -275,6 +275,16 @@ class SpoolCapacityTest {
         }
     }
 
+    /** With one morsel in each task, these queries finish. The size of a task does not consider its output. */
+    @Test
+    @ExpectedFailure("late-output-fills-spool")
+    void queriesWhoseLastTasksHaveSeveralLargeMorselsFinishInTurn() {
+        options.groupsMorsels = true;
+        for (int seed = 0; seed < 20; seed++) {
+            queriesWhoseLastTasksHaveAllOfTheirOutputFinishInTurn(4, 250, seed);
+        }
+    }
+
     @Test
     void queryWhoseOutputNoProjectionForeseesFitsAlone() {
         queriesWhoseLastTasksHaveAllOfTheirOutputFinishInTurn(1, 296, 0);
