@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code facts} and {@code returns} are partitioned by day, {@code logs} by the day of a timestamp, and {@code carriers} not at all. */
 class IncrementalRefreshTest {
@@ -137,6 +138,46 @@ class IncrementalRefreshTest {
         executeAll(DELETE, APPEND, expireSnapshots("facts"));
 
         assertThat(refreshView("v", FILTER).description()).contains("has expired");
+    }
+
+    @Test
+    void recomputesAllRowsAfterARollbackHasMadeAnotherViewFresh() {
+        String query = "SELECT day, id, total FROM facts, totals";
+        executeAll(
+                "CREATE MATERIALIZED VIEW totals GRACE PERIOD INTERVAL '0' SECOND AS SELECT sum(amount) total FROM facts",
+                "REFRESH MATERIALIZED VIEW totals");
+        Value snapshotId = executeQuery("SELECT snapshot_id FROM \"facts$refs\"")
+                .getFirst()
+                .getFirst();
+        executeAll(APPEND);
+        createView("v", new Definition("'day'", query));
+        executeAll(
+                "ALTER TABLE facts EXECUTE rollback_to_snapshot(%d)".formatted(((Value.LongValue) snapshotId).value()));
+
+        assertThat(refreshView("v", query).description()).startsWith("recomputes all rows: ");
+    }
+
+    /** Iceberg before 0.11 put the rows of the last day of 1969 in partition 0. */
+    @Test
+    void recomputesAllRowsAfterAChangeInPartitionZero() {
+        String query = "SELECT date(created) day, sum(amount) total FROM logs GROUP BY 1";
+        createView("v", new Definition("'day'", query));
+        executeAll("INSERT INTO logs VALUES (0, TIMESTAMP '1970-01-01 12:00:00 UTC', 1)");
+
+        assertThat(refreshView("v", query).description()).startsWith("recomputes all rows: ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {DELETE, "TRUNCATE TABLE facts"})
+    void expiryErasesTheEntriesOfReplacedFiles(String change) {
+        createView("v", new Definition("'day'", FILTER));
+        executeAll(change);
+        assertThat(refreshView("v", FILTER).description()).startsWith("recomputes the changed partitions");
+        executeAll(expireSnapshots("v"));
+
+        assertThat(executeQuery("SELECT path FROM \"v$manifests\" WHERE deleted_data_files_count > 0"))
+                .isEmpty();
+        assertThat(refreshView("v", FILTER).description()).isEqualTo("no rows have changed");
     }
 
     @Test

@@ -53,6 +53,8 @@ public final class RefreshSources {
     private final Set<Source> sources = new LinkedHashSet<>();
     /** The sources whose changes a later refresh can find. */
     private final Map<Source, Table> checkpointedTables = new LinkedHashMap<>();
+    /** The refreshes of other views whose stored rows are read. After a rollback, these can replace such a view's query with the same sources. */
+    private final Set<MaterializedView.Refresh> storedRefreshes = new LinkedHashSet<>();
 
     private boolean usesHiddenColumn;
     private boolean isRepeatable = true;
@@ -89,6 +91,7 @@ public final class RefreshSources {
      * @param canExpire whether that view has a limited grace period, after which its result changes with its sources
      */
     public void addStoredRows(Metadata metadata, MaterializedView.Refresh refresh, boolean canExpire) {
+        storedRefreshes.add(refresh);
         isRepeatable &= !canExpire
                 || (refresh.isRepeatable() && metadata.getMaterializedViews().hasCurrentAnalysis(refresh));
         usesFunctionPath |= canExpire && refresh.functionPath() != null;
@@ -178,6 +181,7 @@ public final class RefreshSources {
                         Lists.transform(
                                 refresh.sources(),
                                 source -> checkpointedTables.containsKey(source) ? source.withoutVersion() : source),
+                        storedRefreshes,
                         refresh.timeZone(),
                         refresh.locale(),
                         refresh.catalogProperties(),

@@ -42,10 +42,10 @@ final class PartitionBounds {
             return Optional.of(List.of(Calls.nullOf(type)));
         }
         ChronoUnit unit = UNITS_BY_TRANSFORM.get(call.name());
-        // Before 1970, some writers put a timestamp in the previous partition.
+        // Some writers put a value before 1970 in a neighboring partition, which may be partition 0.
         if (unit == null
                 || !(value instanceof Value.LongValue(long index))
-                || index < 0
+                || index <= 0
                 || index >= unit.between(EPOCH, END)) {
             return Optional.empty();
         }

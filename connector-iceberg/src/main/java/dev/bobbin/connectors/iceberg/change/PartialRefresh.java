@@ -46,11 +46,13 @@ record PartialRefresh(QualifiedName name, TableMetadata base, CommitAttempt atte
                         rowCount.addAndGet(task.file().recordCount());
                     }
                 });
-        return staged.addSnapshot(
-                overwrite,
-                base,
-                attempt.key(),
-                ChangeOutcome.ofRows(rowCount.get(), WrittenFile.computeDigest(attempt.files())));
+        ChangeOutcome outcome = ChangeOutcome.ofRows(rowCount.get(), WrittenFile.computeDigest(attempt.files()));
+        CommitDecision decision = staged.addSnapshot(overwrite, base, attempt.key(), outcome);
+        // A view cannot be optimized, so nothing else would erase the bounds of the replaced files.
+        return new RemovedEntries(staged.current(), attempt.newFiles())
+                .prepareRewrite(staged.getTable())
+                .map(rewrite -> staged.addSnapshot(rewrite, base, attempt.key(), outcome))
+                .orElse(decision);
     }
 
     private Predicate<DataFile> createMatcher(int specId, List<PartitionValues> replaced) {
