@@ -33,7 +33,7 @@ import org.sqlite.SQLiteException;
 /** The store's connection pool. It connects and migrates on first use, so a gateway starts while the store is down. */
 public final class Database implements AutoCloseable {
     /** The highest migration. It is also the version of the records in the JSON columns. */
-    public static final int SCHEMA_VERSION = 7;
+    public static final int SCHEMA_VERSION = 8;
 
     private static final int POOL_SIZE = 8;
     private static final long CONNECTION_TIMEOUT_MILLIS = 2000;

@@ -1,0 +1,1 @@
+-- The reports in the history gain optional morsel counts and slot times. Earlier reports lack them, and stay as they are.
