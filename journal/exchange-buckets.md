@@ -3,7 +3,7 @@
 **Problem.** An exchange had several partitions for each thread. For 8 TB on 250 workers of 32 threads, the block budget cut it to 1,024 partitions,
 so the first join used 13% of the threads. A third of a worker's samples divided rows: once for the exchange, and again in the consumer. Identifiers
 were coded for the spool, restored to text, packed again and hashed as text. The aim was 0.55 of the CPU time, with other changes, and no more bytes.
-**The structure was reached, and little of the CPU gain.**
+**The structure was reached, but no gain in CPU time.**
 
 ## Who divides a partition
 
@@ -55,12 +55,21 @@ Four workers of 8 threads on 32 quiet cores: `tuning` at scale 8 and `shuffle` a
 
 Neither change alone is clearly above the noise. An aggregate below a join on one key gained most, about 20%. On 18 machines, in one run beside other changes, frames from 400
 rows cost `shuffle` 2.5% of bytes and gained nothing. So the planner now keeps 1,000 rows a frame, and adds no buckets that the consumer would divide again.
-With that, a worker of 16 threads spools 0.7% more than before for `shuffle` at `sf10`, and 0.2% less for `tuning` at scale 2.
+With that, in three alternating runs on the same cores and new data, **the CPU time was unchanged**, and the bytes nearly so:
+
+| | Before, s | After, s | MB before; after |
+|---|---|---|---|
+| `tuning` at scale 8 | 85.0, 85.7, 83.5 | 85.1, 84.4, 83.0 | 1,971; 1,944 |
+| `shuffle` at `sf30` | 74.1, 68.5, 67.0 | 69.7, 68.4, 67.0 | 1,620; 1,627 |
+| A distinct count under a rollup, at `sf30` | 10.7, 10.1, 10.1 | 14.3, 14.2, 14.0 | 49; 51 |
+
+In those runs an aggregate divided its input only from 131,072 groups, so that a bucket would not be divided again. That is the likely cause of the last row, and the
+limit is 32,768 again. That last change was not timed on quiet cores.
 
 | Failure | Cause | Change |
 |---|---|---|
 | Windows took up to 20% more | A sort is fastest at 16,000 rows, far below a bucket, and each bucket's first rows were copied once more | No buckets for a sort's cache |
-| A distinct count under a rollup took 60% more in one stage on 18 machines | Presumably: `Expand` ended the subtree that runs by bucket, and the aggregate above it judged its duplicates at 131,072 groups instead of 32,768 | Both corrected; not measured on those machines |
+| A distinct count under a rollup took 60% more in one stage on 18 machines | Presumably: `Expand` ended the subtree that runs by bucket, and the aggregate above it divided its input too late | Both corrected; not measured on those machines |
 | New operators for each bucket gained nothing | Presumably, their tables grew from empty | Aggregates, joins and sorts keep their memory |
 
 ## What stands in the way

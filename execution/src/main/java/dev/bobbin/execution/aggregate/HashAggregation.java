@@ -16,11 +16,10 @@ import java.util.stream.IntStream;
  * one, it partitions the intermediate states by key, and then merges each partition in the same way.
  */
 final class HashAggregation {
-    /** Dividing the groups pays only if they are far larger than the cache. */
-    private static final int MAX_CACHED_GROUP_COUNT = 1 << 17;
+    private static final int MAX_CACHED_GROUP_COUNT = 1 << 15;
 
-    /** Few rows share a group if that holds at any count above this. A larger table finds more duplicates, but outside the cache. */
-    private static final int MIN_SAMPLE_GROUP_COUNT = 1 << 15;
+    /** A partition is divided again only if it is far larger than the cache. */
+    private static final int MAX_PARTITION_GROUP_COUNT = 1 << 18;
     /**
      * Below this ratio of groups to rows, many rows belong to an existing group, and copying them to partitions costs more
      * than their cache misses.
@@ -62,11 +61,8 @@ final class HashAggregation {
     private BatchSource consumeInput(BatchSource input) {
         try (input) {
             long rowCount = 0;
-            boolean hasFewDuplicates = false;
             for (Batch batch = input.next(); batch != null; batch = input.next()) {
-                hasFewDuplicates |= states.getGroupCount()
-                        > Math.max(MIN_SAMPLE_GROUP_COUNT, MIN_PARTITIONED_GROUPS_PER_ROW * rowCount);
-                if (depth < MAX_DEPTH && needsPartitioning(hasFewDuplicates)) {
+                if (depth < MAX_DEPTH && needsPartitioning(rowCount)) {
                     return consumeByPartition(Sources.prepend(batch, input));
                 }
                 if (memory.isOverLimit() && hasDistinctCall()) {
@@ -109,10 +105,12 @@ final class HashAggregation {
                 memory);
     }
 
-    private boolean needsPartitioning(boolean hasFewDuplicates) {
+    private boolean needsPartitioning(long rowCount) {
         int groupCount = states.getGroupCount();
         return (groupCount > 1 && memory.isOverLimit())
-                || (groupCount > MAX_CACHED_GROUP_COUNT && hasFewDuplicates && !states.isDirectlyIndexed());
+                || (groupCount > (depth == 0 ? MAX_CACHED_GROUP_COUNT : MAX_PARTITION_GROUP_COUNT)
+                        && groupCount > MIN_PARTITIONED_GROUPS_PER_ROW * rowCount
+                        && !states.isDirectlyIndexed());
     }
 
     private BatchSource toStates(BatchSource input) {
