@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -69,6 +70,21 @@ class HashBucketTest {
         assertThat(spilled.rows()).isEqualTo(expected);
         assertThat(listBuckets(grouped)).anyMatch(buckets -> buckets.getGroupCount() > 1);
         assertThat(spilled.stages()).flatMap(StageProfile::operators).anyMatch(operator -> operator.spilledBytes() > 0);
+    }
+
+    /** The subquery becomes a window whose RANGE frame starts at a text column. */
+    @Test
+    void comparesFrameBoundsAsText() {
+        String sql = """
+            WITH s AS (SELECT shipment_id % 20000 k, tracking_number t FROM shipments WHERE shipment_id <= 400000)
+            SELECT sum((SELECT count(*) FROM s b WHERE b.k = a.k AND b.t BETWEEN a.t AND replace(a.t, '1', '9'))) FROM s a
+            """;
+
+        LocalQueryRunner.Result grouped = execute(RUNNER, sql, "PARTITIONED", "0");
+
+        assertThat(grouped.rows())
+                .isEqualTo(execute(REFERENCE, sql, "AUTOMATIC", "0").rows());
+        assertThat(listBuckets(grouped)).anyMatch(buckets -> buckets.getGroupCount() > 1);
     }
 
     private static List<ExchangeSlice.Buckets> listBuckets(LocalQueryRunner.Result result) {

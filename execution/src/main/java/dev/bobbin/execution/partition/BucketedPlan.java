@@ -114,7 +114,10 @@ public final class BucketedPlan {
             case Window window
             when !window.partitionKeys().isEmpty() -> {
                 markEvaluated(inputs, listColumns(window.orderKeys()));
-                window.calls().forEach(call -> markEvaluated(inputs, call.arguments().stream()));
+                window.calls()
+                        .forEach(call -> markEvaluated(
+                                inputs,
+                                Stream.concat(call.arguments().stream(), call.frame().getBoundColumns().stream())));
                 yield padColumns(inputs, window.calls().size());
             }
             case Join join -> traceJoin(join, inputs);
