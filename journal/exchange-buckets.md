@@ -64,7 +64,7 @@ With that, in three alternating runs on the same cores and new data, **the CPU t
 | A distinct count under a rollup, at `sf30` | 10.7, 10.1, 10.1 | 14.3, 14.2, 14.0 | 49; 51 |
 
 In those runs an aggregate divided its input only from 131,072 groups, so that a bucket would not be divided again. That is the likely cause of the last row, and the
-limit is 32,768 again. That last change was not timed on quiet cores.
+limit is 32,768 again. That last change was timed only on a shared machine, with both versions at once: 1.95, 2.09 and 2.16 s at `sf8`, against 2.17, 2.21 and 2.28 s before buckets.
 
 | Failure | Cause | Change |
 |---|---|---|
