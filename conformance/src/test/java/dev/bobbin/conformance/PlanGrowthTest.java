@@ -7,10 +7,10 @@ import dev.bobbin.benchmark.suite.Suite;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.Stage;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.adaptive.AdaptivePlanner;
 import dev.bobbin.planner.adaptive.PlanningStep;
@@ -107,7 +107,7 @@ class PlanGrowthTest {
                         .max()
                         .orElse(0),
                 stages.stream()
-                        .mapToDouble(stage -> (double) (countReads(stage.tasks())
+                        .mapToDouble(stage -> (double) (countReads(stage.morsels())
                                         + workerCount * countSharedReads(stage).sum())
                                 / threadCount)
                         .max()
@@ -120,7 +120,7 @@ class PlanGrowthTest {
                 maxRemainingBytes);
     }
 
-    private static long countReads(List<TaskInputs> readers) {
+    private static long countReads(List<MorselInputs> readers) {
         return readers.stream().mapToLong(inputs -> inputs.slices().size()).sum();
     }
 

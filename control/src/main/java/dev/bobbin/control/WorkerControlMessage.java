@@ -163,7 +163,7 @@ public sealed interface WorkerControlMessage {
     /**
      * Queues an attempt.
      *
-     * @param morselInputs an encoded {@code TaskInputs} for each morsel, from the one whose index the task has
+     * @param morselInputs an encoded {@code MorselInputs} for each morsel, from the one whose index the task has
      * @param recovery whether it replaces an attempt that was running on a lost worker, and so may take an idle slot of any class
      * @param spoolNodes the candidates for the output's replicas: the two preferred nodes, then spares
      */

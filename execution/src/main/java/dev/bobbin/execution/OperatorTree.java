@@ -20,8 +20,8 @@ import dev.bobbin.execution.partition.BucketedPlan;
 import dev.bobbin.execution.shared.SharedInputs;
 import dev.bobbin.execution.sort.ExternalSorter;
 import dev.bobbin.execution.sort.RowOrder;
+import dev.bobbin.execution.task.MorselContext;
 import dev.bobbin.execution.task.OperatorContext;
-import dev.bobbin.execution.task.TaskContext;
 import dev.bobbin.execution.window.RangeReader;
 import dev.bobbin.execution.window.RangeSummarizer;
 import dev.bobbin.execution.window.RangeWindowOperator;
@@ -53,8 +53,8 @@ import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.node.Window;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.FileFingerprint;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.Split;
-import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.ScanProgressListener;
 import java.util.ArrayList;
@@ -68,7 +68,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
-/** Turns a plan into operators, for one task or one piece of a shared input. No input is opened before it is read. */
+/** Turns a plan into operators, for one morsel or one piece of a shared input. No input is opened before it is read. */
 final class OperatorTree {
     /** What the operators above a node need from it. */
     private enum Demand {
@@ -77,8 +77,8 @@ final class OperatorTree {
         FIRST_ROWS
     }
 
-    private final TaskInputs inputs;
-    private final TaskContext task;
+    private final MorselInputs inputs;
+    private final MorselContext morsel;
     private final SharedInputs sharedInputs;
     private final int hashPartitionCount;
     private final LongConsumer scannedRowListener;
@@ -93,13 +93,13 @@ final class OperatorTree {
     private final Map<Integer, WindowOperator> windows = new HashMap<>();
 
     OperatorTree(
-            TaskInputs inputs,
-            TaskContext task,
+            MorselInputs inputs,
+            MorselContext morsel,
             SharedInputs sharedInputs,
             int hashPartitionCount,
             LongConsumer scannedRowListener) {
         this.inputs = inputs;
-        this.task = task;
+        this.morsel = morsel;
         this.sharedInputs = sharedInputs;
         this.hashPartitionCount = hashPartitionCount;
         this.scannedRowListener = scannedRowListener;
@@ -108,7 +108,7 @@ final class OperatorTree {
 
     private OperatorTree(OperatorTree parent) {
         inputs = parent.inputs;
-        task = parent.task;
+        morsel = parent.morsel;
         sharedInputs = parent.sharedInputs;
         hashPartitionCount = parent.hashPartitionCount;
         scannedRowListener = parent.scannedRowListener;
@@ -162,13 +162,13 @@ final class OperatorTree {
             case ExchangeRead read -> openExchange(read);
             case SharedRead read ->
                 Sources.defer(() ->
-                        Sources.split(sharedInputs.get(read.sharedInputId()).getRows(task)));
-            case Values values -> Projections.openValues(values, task);
-            case Filter filter -> Projections.openFilter(filter, open(filter.input(), inputIndex, demand), task);
-            case Project project -> Projections.openProject(project, open(project.input(), inputIndex, demand), task);
+                        Sources.split(sharedInputs.get(read.sharedInputId()).getRows(morsel)));
+            case Values values -> Projections.openValues(values, morsel);
+            case Filter filter -> Projections.openFilter(filter, open(filter.input(), inputIndex, demand), morsel);
+            case Project project -> Projections.openProject(project, open(project.input(), inputIndex, demand), morsel);
             case Recode recode -> RecodeOperator.open(recode, open(recode.input(), inputIndex, demand));
             case Expand expand ->
-                Projections.openExpand(expand, open(expand.input(), inputIndex, Demand.ALL_ROWS), task);
+                Projections.openExpand(expand, open(expand.input(), inputIndex, Demand.ALL_ROWS), morsel);
             case Limit limit ->
                 new LimitOperator(open(limit.input(), inputIndex, Demand.FIRST_ROWS), limit.offset(), limit.count());
             case Unnest unnest -> new UnnestOperator(unnest, open(unnest.input(), inputIndex, demand));
@@ -203,7 +203,7 @@ final class OperatorTree {
 
     private OperatorMeter getMeter(int nodeIndex) {
         return metersByNodeIndex.computeIfAbsent(
-                nodeIndex, _ -> new OperatorMeter(nodeIndex, new OperatorContext(task)));
+                nodeIndex, _ -> new OperatorMeter(nodeIndex, new OperatorContext(morsel)));
     }
 
     private static int countNodes(PlanNode root) {
@@ -235,7 +235,7 @@ final class OperatorTree {
         });
     }
 
-    /** A task usually reads one branch of a union. Compiling the expressions of all the others would take quadratic time. */
+    /** A morsel usually reads one branch of a union. Compiling the expressions of all the others would take quadratic time. */
     private boolean readsNothing(PlanNode node) {
         return switch (node) {
             case TableScan scan -> !inputs.splits().containsKey(scan.inputId());
@@ -254,7 +254,7 @@ final class OperatorTree {
         BatchSource groupRows = groupInputs.get(read.inputId());
         return groupRows != null
                 ? groupRows
-                : Sources.defer(() -> task.getEnvironment().openExchange(read, slice));
+                : Sources.defer(() -> morsel.getEnvironment().openExchange(read, slice));
     }
 
     private BatchSource openRangeWindow(RangeWindow node, OperatorContext context) {
@@ -262,7 +262,7 @@ final class OperatorTree {
         return openRanges(
                 node.window(),
                 ranges -> RangeWindowOperator.open(
-                        node.window(), ranges, sharedInputs.get(summariesId).getRows(task), context));
+                        node.window(), ranges, sharedInputs.get(summariesId).getRows(morsel), context));
     }
 
     /** Opens an operator that reads the input of {@code window}, which is an exchange, one range at a time. */
@@ -271,7 +271,7 @@ final class OperatorTree {
         ExchangeSlice slice = inputs.slices().get(read.inputId());
         return slice == null
                 ? Sources.empty()
-                : Sources.defer(() -> opener.apply(new RangeReader(read, slice, task.getEnvironment())));
+                : Sources.defer(() -> opener.apply(new RangeReader(read, slice, morsel.getEnvironment())));
     }
 
     private BatchSource openScan(TableScan scan, List<RuntimeFilter> filters) {
@@ -279,14 +279,14 @@ final class OperatorTree {
         if (splits.isEmpty()) {
             return Sources.empty();
         }
-        ScanCounter counter = new ScanCounter(splits, task.getEnvironment());
+        ScanCounter counter = new ScanCounter(splits, morsel.getEnvironment());
         return Sources.defer(() -> counter.wrapScan(ScanOperator.open(
-                scan, splits, filters.stream().map(this::resolveFilter).toList(), task, new ScanProgressListener() {
+                scan, splits, filters.stream().map(this::resolveFilter).toList(), morsel, new ScanProgressListener() {
                     @Override
                     public void recordInput(int rowCount) {
                         counter.addRows(rowCount);
                         scannedRowListener.accept(rowCount);
-                        task.yieldIfNeeded();
+                        morsel.yieldIfNeeded();
                     }
 
                     @Override
@@ -296,12 +296,12 @@ final class OperatorTree {
 
                     @Override
                     public void recordFile(Split split, Supplier<FileFingerprint> fingerprint) {
-                        task.getEnvironment().recordFile(split, fingerprint);
+                        morsel.getEnvironment().recordFile(split, fingerprint);
                     }
 
                     @Override
                     public void recordTextNotation(TextNotation form) {
-                        task.getEnvironment().recordTextNotation(form);
+                        morsel.getEnvironment().recordTextNotation(form);
                     }
                 })));
     }
@@ -346,7 +346,7 @@ final class OperatorTree {
     private ColumnFilter resolveFilter(RuntimeFilter filter) {
         return new ColumnFilter(
                 filter.column(),
-                sharedInputs.get(filter.sharedInputId()).getFilter(filter.sharedColumn(), task),
+                sharedInputs.get(filter.sharedInputId()).getFilter(filter.sharedColumn(), morsel),
                 filter.optional());
     }
 
@@ -354,7 +354,7 @@ final class OperatorTree {
         BatchSource probe = open(join.left(), probeIndex, demand);
         if (join.right() instanceof SharedRead read) {
             return HashJoin.openShared(
-                    join, probe, () -> sharedInputs.get(read.sharedInputId()).getBuildSide(task), task);
+                    join, probe, () -> sharedInputs.get(read.sharedInputId()).getBuildSide(morsel), morsel);
         }
         return getOrCreate(joins, probeIndex - 1, () -> new HashJoin(join, context))
                 .open(probe, open(join.right(), probeIndex + countNodes(join.left()), Demand.ALL_ROWS));

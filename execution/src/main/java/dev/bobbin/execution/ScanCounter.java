@@ -2,7 +2,7 @@ package dev.bobbin.execution;
 
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
-import dev.bobbin.execution.task.TaskEnvironment;
+import dev.bobbin.execution.task.MorselEnvironment;
 import dev.bobbin.plan.stage.Split;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * size that corresponds to the row count.
  */
 final class ScanCounter {
-    private final TaskEnvironment environment;
+    private final MorselEnvironment environment;
     private final long totalBytes;
     private final long estimatedRowCount;
     private long scannedRowCount;
     private long reportedBytes;
     private long measuredBytes;
 
-    ScanCounter(List<Split> splits, TaskEnvironment environment) {
+    ScanCounter(List<Split> splits, MorselEnvironment environment) {
         this.environment = environment;
         totalBytes = splits.stream().mapToLong(Split::readSizeBytes).sum();
         estimatedRowCount =

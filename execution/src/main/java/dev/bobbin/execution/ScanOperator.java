@@ -8,7 +8,7 @@ import dev.bobbin.execution.filter.ColumnFilter;
 import dev.bobbin.execution.operator.BatchFilter;
 import dev.bobbin.execution.operator.ColumnSubset;
 import dev.bobbin.execution.operator.Sources;
-import dev.bobbin.execution.task.TaskContext;
+import dev.bobbin.execution.task.MorselContext;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.functions.expression.ExpressionCompiler;
 import dev.bobbin.functions.expression.RowSelector;
@@ -34,7 +34,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Reads a task's splits of one table, with the scan's predicate and the runtime filters above it pushed into the reader. */
+/** Reads a morsel's splits of one table, with the scan's predicate and the runtime filters above it pushed into the reader. */
 public final class ScanOperator {
     private ScanOperator() {}
 
@@ -43,7 +43,7 @@ public final class ScanOperator {
             TableScan scan,
             List<Split> splits,
             List<ColumnFilter> runtimeFilters,
-            TaskContext task,
+            MorselContext morsel,
             ScanProgressListener yieldHook) {
         if (runtimeFilters.stream().anyMatch(filter -> filter.keys().isEmpty())) {
             return Sources.empty();
@@ -60,7 +60,7 @@ public final class ScanOperator {
                 fullyPushed
                         ? scan.outputColumns()
                         : IntStream.range(0, scan.columns().size()).boxed().toList(),
-                createFilters(scan, pushedConjuncts, runtimeFilters, task),
+                createFilters(scan, pushedConjuncts, runtimeFilters, morsel),
                 createPruningPredicate(scan, pushedConjuncts, runtimeFilters),
                 yieldHook,
                 DeferredColumns.mapFlagsToValues(scan.columns()),
@@ -71,44 +71,44 @@ public final class ScanOperator {
                         .noneMatch(request::isDeferred),
                 "A filter of %s reads a deferred column",
                 scan.table());
-        BatchSource rows = openSplits(scan.table(), splits, request, task);
+        BatchSource rows = openSplits(scan.table(), splits, request, morsel);
         if (fullyPushed) {
             return rows;
         }
-        RowSelector selector = ExpressionCompiler.compileFilter(volatilePredicate, task.createEvaluationContext());
+        RowSelector selector = ExpressionCompiler.compileFilter(volatilePredicate, morsel.createEvaluationContext());
         return Sources.transform(rows, new BatchFilter(selector, Ints.toArray(scan.outputColumns())));
     }
 
     private static BatchSource openSplits(
-            TableHandle table, List<Split> splits, ScanRequest request, TaskContext task) {
+            TableHandle table, List<Split> splits, ScanRequest request, MorselContext morsel) {
         if (SavedRows.isSaved(table)) {
             return Sources.concatenate(splits.size(), index -> SavedRows.openSplit(splits.get(index), request));
         }
-        Catalog catalog = task.getEnvironment().getCatalogs().getCatalog(table.catalog());
+        Catalog catalog = morsel.getEnvironment().getCatalogs().getCatalog(table.catalog());
         Function<Split, BatchSource> opener = split -> catalog.openSplit(table, split, request);
         List<Split> unpacked = SplitPacks.unpackSplits(splits);
         return switch (catalog.getReadLatency(table)) {
             case NONE -> Sources.concatenate(unpacked.size(), index -> opener.apply(unpacked.get(index)));
             case DISK -> new ReadAheadSource(unpacked, opener);
-            case NETWORK -> new RemoteScan(unpacked, opener, task);
+            case NETWORK -> new RemoteScan(unpacked, opener, morsel);
         };
     }
 
     /** Keeps the order of the conjuncts, and puts the runtime filters, sparsest first, before the first that searches text. */
     private static List<ScanFilter> createFilters(
-            TableScan scan, List<Expression> conjuncts, List<ColumnFilter> runtimeFilters, TaskContext task) {
+            TableScan scan, List<Expression> conjuncts, List<ColumnFilter> runtimeFilters, MorselContext morsel) {
         List<ScanFilter> filters = new ArrayList<>();
         int cheapCount = 0;
         while (cheapCount < conjuncts.size() && !searchesText(conjuncts.get(cheapCount))) {
             cheapCount++;
         }
         // Adjacent conjuncts over the same columns share one pass.
-        addConjuncts(conjuncts.subList(0, cheapCount), filters, task);
+        addConjuncts(conjuncts.subList(0, cheapCount), filters, morsel);
         runtimeFilters.stream()
                 .sorted(Comparator.comparingDouble(filter -> filter.keys().getDensity()))
                 .forEach(filter -> filters.add(
                         new ScanFilter(List.of(scan.outputColumns().get(filter.column())), filter.createSelector(0))));
-        addConjuncts(conjuncts.subList(cheapCount, conjuncts.size()), filters, task);
+        addConjuncts(conjuncts.subList(cheapCount, conjuncts.size()), filters, morsel);
         return filters;
     }
 
@@ -120,7 +120,7 @@ public final class ScanOperator {
                         || call.name().startsWith("json_"));
     }
 
-    private static void addConjuncts(List<Expression> conjuncts, List<ScanFilter> filters, TaskContext task) {
+    private static void addConjuncts(List<Expression> conjuncts, List<ScanFilter> filters, MorselContext morsel) {
         int end;
         for (int start = 0; start < conjuncts.size(); start = end) {
             BitSet referencedColumns = Expressions.getReferencedColumns(conjuncts.get(start));
@@ -133,7 +133,7 @@ public final class ScanOperator {
             ColumnSubset columns = ColumnSubset.of(List.of(predicate));
             filters.add(new ScanFilter(
                     Ints.asList(columns.columns()),
-                    ExpressionCompiler.compileFilter(columns.remap(predicate), task.createEvaluationContext())));
+                    ExpressionCompiler.compileFilter(columns.remap(predicate), morsel.createEvaluationContext())));
         }
     }
 

@@ -13,25 +13,25 @@ import dev.bobbin.execution.partition.WindowRangePartitioner;
 import dev.bobbin.execution.shared.SharedInputs;
 import dev.bobbin.execution.shared.SharedValue;
 import dev.bobbin.execution.sort.RowOrder;
-import dev.bobbin.execution.task.TaskContext;
-import dev.bobbin.execution.task.TaskEnvironment;
+import dev.bobbin.execution.task.MorselContext;
+import dev.bobbin.execution.task.MorselEnvironment;
 import dev.bobbin.plan.stage.Fragment;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.plan.stage.TaskInputs;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the tasks of one stage on one worker, and holds the inputs that they share. It is thread-safe. */
+/** Runs the morsels of one stage on one worker, and holds the inputs that they share. It is thread-safe. */
 public final class StageExecution implements AutoCloseable {
     private final Fragment fragment;
     private final SharedValue<Batch> rangeBounds = new SharedValue<>();
     private final SharedValue<WindowRangePartitioner.Layout> windowLayout = new SharedValue<>();
     private final AtomicLong sharedBytes = new AtomicLong();
-    /** Created by the first task, because that recurses over the plan and only task threads have large stacks. */
+    /** Created by the first morsel, because that recurses over the plan and only morsel threads have large stacks. */
     private volatile @Nullable Supplier<SharedInputs> sharedInputs;
 
     public StageExecution(Fragment fragment) {
@@ -42,17 +42,17 @@ public final class StageExecution implements AutoCloseable {
                 (plan, inputs, piece, shared) -> new OperatorTree(inputs, piece, shared, 1, _ -> {}).openRoot(plan)));
     }
 
-    /** Returns the output of the fragment's root for one task. Only the thread of {@code environment} uses it. */
-    public TaskOutput openTask(TaskInputs inputs, TaskEnvironment environment) {
-        TaskContext task = createContext(environment);
+    /** Returns the output of the fragment's root for one morsel. Only the thread of {@code environment} uses it. */
+    public MorselOutput openMorsel(MorselInputs inputs, MorselEnvironment environment) {
+        MorselContext morsel = createContext(environment);
         OperatorTree tree = new OperatorTree(
                 inputs,
-                task,
+                morsel,
                 getSharedInputs(),
                 fragment.output() instanceof StageOutput.Hash hash ? 1 << hash.partitionBits() : 1,
                 createProgressReporter(inputs, environment));
-        BatchSource root = Sources.runAfter(tree.openRoot(fragment.root()), task::close);
-        return new TaskOutput() {
+        BatchSource root = Sources.runAfter(tree.openRoot(fragment.root()), morsel::close);
+        return new MorselOutput() {
             @Override
             public @Nullable Batch next() {
                 return root.next();
@@ -65,7 +65,7 @@ public final class StageExecution implements AutoCloseable {
 
             @Override
             public void setMemoryListener(LongConsumer listener) {
-                task.setMemoryListener(listener);
+                morsel.setMemoryListener(listener);
             }
 
             @Override
@@ -75,13 +75,13 @@ public final class StageExecution implements AutoCloseable {
         };
     }
 
-    /** Returns the size of what the tasks have built of the shared inputs. */
+    /** Returns the size of what the morsels have built of the shared inputs. */
     public long getSharedBytes() {
         return sharedBytes.get();
     }
 
     /** Returns the partitioner of a hash or range output. For a range output it may wait for the sample. */
-    public Partitioner createPartitioner(TaskEnvironment environment) {
+    public Partitioner createPartitioner(MorselEnvironment environment) {
         List<Type> types = fragment.root().getOutputTypes();
         if (fragment.output() instanceof StageOutput.Hash hash) {
             return new HashPartitioner(hash, types);
@@ -89,34 +89,34 @@ public final class StageExecution implements AutoCloseable {
         if (!(fragment.output() instanceof StageOutput.Quantiles quantiles)) {
             throw new IllegalStateException("Output " + fragment.output() + " has no partitioner");
         }
-        try (TaskContext task = createContext(environment)) {
+        try (MorselContext morsel = createContext(environment)) {
             Batch sample =
-                    getSharedInputs().get(quantiles.sampleSharedInputId()).getRows(task);
+                    getSharedInputs().get(quantiles.sampleSharedInputId()).getRows(morsel);
             return switch (quantiles) {
                 case StageOutput.Range range -> {
                     RowOrder order = new RowOrder(types, range.keys());
                     Batch bounds = rangeBounds.get(
-                            task, _ -> RangePartitioner.computeBounds(order, sample, range.partitionCount()));
+                            morsel, _ -> RangePartitioner.computeBounds(order, sample, range.partitionCount()));
                     yield new RangePartitioner(order, bounds, range.partitionCount(), true);
                 }
                 case StageOutput.WindowRanges ranges ->
                     new WindowRangePartitioner(
                             ranges,
                             types,
-                            windowLayout.get(task, _ -> WindowRangePartitioner.computeLayout(ranges, types, sample)));
+                            windowLayout.get(morsel, _ -> WindowRangePartitioner.computeLayout(ranges, types, sample)));
             };
         }
     }
 
-    private TaskContext createContext(TaskEnvironment environment) {
-        return new TaskContext(
+    private MorselContext createContext(MorselEnvironment environment) {
+        return new MorselContext(
                 environment,
                 environment::yieldIfNeeded,
                 fragment.taskMemoryBytes(),
                 environment.getTaskId().taskIndex());
     }
 
-    private static LongConsumer createProgressReporter(TaskInputs inputs, TaskEnvironment environment) {
+    private static LongConsumer createProgressReporter(MorselInputs inputs, MorselEnvironment environment) {
         long totalRowCount = inputs.splits().values().stream()
                 .flatMap(List::stream)
                 .mapToLong(Split::rowCount)
@@ -136,7 +136,7 @@ public final class StageExecution implements AutoCloseable {
         return inputs.get();
     }
 
-    /** Releases the shared inputs. Tasks that are still open keep what they use. */
+    /** Releases the shared inputs. Morsels that are still open keep what they use. */
     @Override
     public void close() {
         sharedInputs = null;

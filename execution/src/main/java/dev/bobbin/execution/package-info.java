@@ -1,2 +1,2 @@
-/** Turns a plan fragment into operators for one task. {@link dev.bobbin.execution.StageExecution} is the entry point. */
+/** Turns a plan fragment into operators for one morsel. {@link dev.bobbin.execution.StageExecution} is the entry point. */
 package dev.bobbin.execution;

@@ -126,7 +126,7 @@ class JoinTest {
         try (StageExecution execution =
                         new StageExecution(stage.createFragment(join, new StageOutput.Single(), 1 << 20));
                 TestStage.Environment environment = stage.createEnvironment(0, () -> {})) {
-            assertThat(TestRows.read(execution.openTask(stage.getInputs(), environment)))
+            assertThat(TestRows.read(execution.openMorsel(stage.getInputs(), environment)))
                     .isEmpty();
             assertThat(environment.hasOpenedExchange()).isFalse();
         }

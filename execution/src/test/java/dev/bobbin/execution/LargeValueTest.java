@@ -85,7 +85,7 @@ class LargeValueTest {
         try (StageExecution execution =
                         new StageExecution(stage.createFragment(root, new StageOutput.Single(), 8 << 20));
                 TestStage.Environment environment = stage.createEnvironment(0, () -> {})) {
-            Sources.drain(execution.openTask(stage.getInputs(), environment), batch -> {
+            Sources.drain(execution.openMorsel(stage.getInputs(), environment), batch -> {
                 assertThat(batch.getLogicalSizeBytes())
                         .isBetween((long) VALUE_LENGTH * batch.rowCount(), MAX_BATCH_BYTES);
                 IntStream.range(0, batch.rowCount())

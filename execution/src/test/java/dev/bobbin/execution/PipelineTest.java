@@ -105,7 +105,7 @@ class PipelineTest {
         try (StageExecution execution =
                         new StageExecution(stage.createFragment(root, new StageOutput.Single(), 1 << 20));
                 TestStage.Environment environment = stage.createEnvironment(0, () -> {})) {
-            TaskOutput source = execution.openTask(stage.getInputs(), environment);
+            MorselOutput source = execution.openMorsel(stage.getInputs(), environment);
             TestRows.read(source);
 
             assertThat(source.getStatistics())

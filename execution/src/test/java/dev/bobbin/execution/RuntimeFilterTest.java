@@ -10,8 +10,8 @@ import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.node.RuntimeFilter;
 import dev.bobbin.plan.node.TableScan;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.memory.MemoryTable;
 import java.util.List;
@@ -93,8 +93,8 @@ class RuntimeFilterTest {
         try (StageExecution execution =
                         new StageExecution(stage.createFragment(root, new StageOutput.Single(), 1 << 20));
                 TestStage.Environment environment = stage.createEnvironment(0, () -> {})) {
-            TaskOutput source = execution.openTask(
-                    new TaskInputs(Map.of(7, table.listSplits(columns, Expression.TRUE)), Map.of(), 0), environment);
+            MorselOutput source = execution.openMorsel(
+                    new MorselInputs(Map.of(7, table.listSplits(columns, Expression.TRUE)), Map.of(), 0), environment);
 
             assertThat(TestRows.read(source))
                     .isEqualTo(TestRows.ofSequence(1, 4, 3).rows());

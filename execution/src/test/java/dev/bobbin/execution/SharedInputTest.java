@@ -41,11 +41,11 @@ class SharedInputTest {
             0);
 
     @Test
-    void concurrentTasksGetTheSameRows() throws Exception {
+    void concurrentMorselsGetTheSameRows() throws Exception {
         try (StageExecution execution = createExecution(join);
                 ExecutorService threads = Executors.newFixedThreadPool(4)) {
             List<Future<List<List<Value>>>> results = IntStream.range(0, 8)
-                    .mapToObj(task -> threads.submit(() -> runTask(execution, task, () -> {})))
+                    .mapToObj(morsel -> threads.submit(() -> runMorsel(execution, morsel, () -> {})))
                     .toList();
             for (Future<List<List<Value>>> result : results) {
                 TestRows.assertSameOrder(result.get(), KEYS.rows());
@@ -54,39 +54,39 @@ class SharedInputTest {
     }
 
     @Test
-    void laterTasksReadNoPiece() {
+    void laterMorselsReadNoPiece() {
         try (StageExecution execution = createExecution(sharedKeys);
                 TestStage.Environment environment = stage.createEnvironment(1, () -> {})) {
-            runTask(execution, 0, () -> {});
+            runMorsel(execution, 0, () -> {});
 
-            TestRows.assertSameOrder(TestRows.read(execution.openTask(stage.getInputs(), environment)), KEYS.rows());
+            TestRows.assertSameOrder(TestRows.read(execution.openMorsel(stage.getInputs(), environment)), KEYS.rows());
             assertThat(environment.hasOpenedExchange()).isFalse();
         }
     }
 
     @Test
-    void aTaskThatFailsInAPieceDoesNotFailTheOthers() {
+    void aMorselThatFailsInAPieceDoesNotFailTheOthers() {
         AtomicInteger checkpointCount = new AtomicInteger();
         try (StageExecution execution = createExecution(join)) {
-            assertThatThrownBy(() -> runTask(execution, 0, () -> {
+            assertThatThrownBy(() -> runMorsel(execution, 0, () -> {
                         if (checkpointCount.incrementAndGet() == 6) {
                             throw new CancellationException("cancelled in a piece");
                         }
                     }))
                     .hasMessage("cancelled in a piece");
 
-            TestRows.assertSameOrder(runTask(execution, 1, () -> {}), KEYS.rows());
+            TestRows.assertSameOrder(runMorsel(execution, 1, () -> {}), KEYS.rows());
         }
     }
 
     @Test
-    void aTaskThatIsParkedInAPieceDoesNotStallTheOthers() throws Exception {
+    void aMorselThatIsParkedInAPieceDoesNotStallTheOthers() throws Exception {
         AtomicInteger checkpointCount = new AtomicInteger();
         CountDownLatch parked = new CountDownLatch(1);
         CountDownLatch resumed = new CountDownLatch(1);
         try (StageExecution execution = createExecution(join);
                 ExecutorService threads = Executors.newSingleThreadExecutor()) {
-            Future<List<List<Value>>> parkedTask = threads.submit(() -> runTask(execution, 0, () -> {
+            Future<List<List<Value>>> parkedMorsel = threads.submit(() -> runMorsel(execution, 0, () -> {
                 if (checkpointCount.incrementAndGet() == 6) {
                     parked.countDown();
                     Uninterruptibles.awaitUninterruptibly(resumed);
@@ -94,25 +94,25 @@ class SharedInputTest {
             }));
             parked.await();
             try {
-                TestRows.assertSameOrder(runTask(execution, 1, () -> {}), KEYS.rows());
+                TestRows.assertSameOrder(runMorsel(execution, 1, () -> {}), KEYS.rows());
             } finally {
                 resumed.countDown();
             }
-            TestRows.assertSameOrder(parkedTask.get(), KEYS.rows());
+            TestRows.assertSameOrder(parkedMorsel.get(), KEYS.rows());
         }
     }
 
     @Test
-    void failsEachTaskIfTheRowsExceedTheLimit() {
+    void failsEachMorselIfTheRowsExceedTheLimit() {
         Fragment fragment = stage.createFragment(join, new StageOutput.Single(), TestStage.AMPLE_MEMORY_BYTES);
         List<SharedInput> limited = fragment.sharedInputs().stream()
                 .map(input -> input.withMaxSizeBytes(100_000))
                 .toList();
         try (StageExecution execution =
                 new StageExecution(new Fragment(join, limited, fragment.output(), fragment.taskMemoryBytes()))) {
-            assertThatThrownBy(() -> runTask(execution, 0, () -> {}))
+            assertThatThrownBy(() -> runMorsel(execution, 0, () -> {}))
                     .hasMessageContaining("shared memory limit of 100000 bytes");
-            assertThatThrownBy(() -> runTask(execution, 1, () -> {}))
+            assertThatThrownBy(() -> runMorsel(execution, 1, () -> {}))
                     .hasMessageContaining("shared memory limit of 100000 bytes");
         }
     }
@@ -121,9 +121,9 @@ class SharedInputTest {
         return new StageExecution(stage.createFragment(root, new StageOutput.Single(), TestStage.AMPLE_MEMORY_BYTES));
     }
 
-    private List<List<Value>> runTask(StageExecution execution, int taskIndex, Runnable yieldHook) {
+    private List<List<Value>> runMorsel(StageExecution execution, int taskIndex, Runnable yieldHook) {
         try (TestStage.Environment environment = stage.createEnvironment(taskIndex, yieldHook)) {
-            return TestRows.read(execution.openTask(stage.getInputs(), environment));
+            return TestRows.read(execution.openMorsel(stage.getInputs(), environment));
         }
     }
 }

@@ -12,8 +12,8 @@ import dev.bobbin.execution.buffer.HashPartitions;
 import dev.bobbin.execution.buffer.RowBuffer;
 import dev.bobbin.execution.operator.Sources;
 import dev.bobbin.execution.task.ExecutionErrorCode;
+import dev.bobbin.execution.task.MorselContext;
 import dev.bobbin.execution.task.OperatorContext;
-import dev.bobbin.execution.task.TaskContext;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.Aggregate;
 import dev.bobbin.plan.node.ExchangeRead;
@@ -39,10 +39,10 @@ class SpillTest {
     void failsTheAttemptIfASpillFileIsCorrupt() throws IOException {
         TestStage stage = new TestStage();
         try (TestStage.Environment environment = stage.createEnvironment(0, () -> {});
-                TaskContext task = new TaskContext(environment, () -> {}, 0, 0)) {
+                MorselContext morsel = new MorselContext(environment, () -> {}, 0, 0)) {
             TestRows table = TestRows.ofSequence(0, 3, 1000);
             RowBuffer rows =
-                    RowBuffer.spillAll(Sources.split(table.toBatch()), table.types(), new OperatorContext(task));
+                    RowBuffer.spillAll(Sources.split(table.toBatch()), table.types(), new OperatorContext(morsel));
             TestRows.assertSameOrder(TestRows.read(rows.read()), table.rows());
             Path file = requireNonNull(environment.getSpillDirectory().toFile().listFiles())[0].toPath();
             byte[] bytes = Files.readAllBytes(file);
@@ -62,8 +62,8 @@ class SpillTest {
         int limitBytes = 16 << 20;
         long[] values = new Random(1).longs(limitBytes / Long.BYTES * 5L / 4).toArray();
         try (TestStage.Environment environment = new TestStage().createEnvironment(0, () -> {});
-                TaskContext task = new TaskContext(environment, () -> {}, limitBytes, 0)) {
-            OperatorContext context = new OperatorContext(task);
+                MorselContext morsel = new MorselContext(environment, () -> {}, limitBytes, 0)) {
+            OperatorContext context = new OperatorContext(morsel);
             HashPartitions partitions = new HashPartitions(List.of(SimpleType.BIGINT), new int[] {0}, 0, context);
             partitions.appendAll(Sources.split(new Batch(values.length, new LongVector(values.length, values, null))));
             long[] sum = {0};
@@ -77,7 +77,7 @@ class SpillTest {
         }
     }
 
-    /** Three blocking operators compete for one task's memory. Closing the environment checks that no file is left. */
+    /** Three blocking operators compete for one morsel's memory. Closing the environment checks that no file is left. */
     @Property
     void stackedOperatorsStayNearTheLimitAndCleanUp(@ForAll boolean readsAllRows) {
         long limitBytes = 2 << 20;
@@ -94,7 +94,7 @@ class SpillTest {
         try (StageExecution execution = new StageExecution(
                         stage.createFragment(new Limit(root, 0, rowCount), new StageOutput.Single(), limitBytes));
                 TestStage.Environment environment = stage.createEnvironment(0, () -> {})) {
-            TaskOutput source = execution.openTask(stage.getInputs(), environment);
+            MorselOutput source = execution.openMorsel(stage.getInputs(), environment);
 
             TestRows.assertSameOrder(
                     TestRows.read(source),

@@ -12,16 +12,16 @@ import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.execution.operator.Sources;
+import dev.bobbin.execution.task.MorselEnvironment;
 import dev.bobbin.execution.task.SpillSpace;
-import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.SharedRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.Fragment;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.SharedInput;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.spi.registry.Catalogs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -83,8 +83,8 @@ final class TestStage {
     SharedRead addSharedInput(TestRows table, int pieceCount) {
         ExchangeRead read = addExchange(table);
         int rowCount = table.rows().size();
-        List<TaskInputs> pieces = IntStream.range(0, pieceCount)
-                .mapToObj(piece -> new TaskInputs(
+        List<MorselInputs> pieces = IntStream.range(0, pieceCount)
+                .mapToObj(piece -> new MorselInputs(
                         Map.of(),
                         Map.of(
                                 read.inputId(),
@@ -104,8 +104,8 @@ final class TestStage {
         return new Fragment(root, sharedInputs, output, taskMemoryBytes);
     }
 
-    TaskInputs getInputs() {
-        return new TaskInputs(Map.of(), slices, 0);
+    MorselInputs getInputs() {
+        return new MorselInputs(Map.of(), slices, 0);
     }
 
     /** Runs {@code root} twice, with different vector encodings, and checks that the rows and their order are the same. */
@@ -123,7 +123,7 @@ final class TestStage {
     private List<List<Value>> runAttempt(PlanNode root, long taskMemoryBytes, long encodingSeed) {
         try (StageExecution stage = new StageExecution(createFragment(root, stageOutput, taskMemoryBytes));
                 Environment environment = new Environment(0, encodingSeed, () -> {})) {
-            TaskOutput source = stage.openTask(getInputs(), environment);
+            MorselOutput source = stage.openMorsel(getInputs(), environment);
             List<List<Value>> rows = TestRows.read(source);
             spilledBytes = source.getStatistics().stream()
                     .mapToLong(OperatorStatistics::spilledBytes)
@@ -137,7 +137,7 @@ final class TestStage {
     }
 
     /** The environment of one attempt. Closing it checks that the operators left no input open and no spill file. */
-    final class Environment implements TaskEnvironment, AutoCloseable {
+    final class Environment implements MorselEnvironment, AutoCloseable {
         private final int taskIndex;
         private final long encodingSeed;
         private final Runnable yieldHook;

@@ -45,7 +45,7 @@ public final class PlanningThreads {
         });
     }
 
-    /** A constant that fails this check is not folded, and a worker evaluates it within a task's memory. */
+    /** A constant that fails this check is not folded, and a worker evaluates it within a morsel's memory. */
     private static void checkArraySize(long sizeBytes) {
         if (sizeBytes > MAX_ARRAY_SIZE_BYTES) {
             throw new BobbinException(

@@ -14,7 +14,7 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.serialization.RecordCodec;
-import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.client.ObjectUnavailableException;
 import dev.bobbin.spool.client.ObjectWriter;
@@ -76,7 +76,7 @@ final class Attempt {
                         stage::getInput,
                         Lists.transform(
                                 command.morselInputs(),
-                                encoded -> RecordCodec.decode(encoded, TaskInputs.class)
+                                encoded -> RecordCodec.decode(encoded, MorselInputs.class)
                                         .slices())),
                 () -> getResources().spool());
         output = new OutputQueue(
@@ -131,8 +131,8 @@ final class Attempt {
         return faults.straggles();
     }
 
-    TaskInputs decodeInputs(int morselOffset) {
-        return RecordCodec.decode(command.morselInputs().get(morselOffset), TaskInputs.class);
+    MorselInputs decodeInputs(int morselOffset) {
+        return RecordCodec.decode(command.morselInputs().get(morselOffset), MorselInputs.class);
     }
 
     synchronized int countUnstartedMorsels() {

@@ -7,7 +7,7 @@ import dev.bobbin.control.AttemptProgress;
 import dev.bobbin.control.AttemptStatistics;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.statistics.OperatorStatistics;
-import dev.bobbin.worker.output.TaskRunner;
+import dev.bobbin.worker.output.MorselRunner;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,7 @@ final class AttemptMeter {
         List<List<OperatorStatistics>> operators = retained.stream()
                 .map(MorselRun::getResult)
                 .filter(Objects::nonNull)
-                .map(TaskRunner.Result::operators)
+                .map(MorselRunner.Result::operators)
                 .toList();
         Map<Integer, OperatorStatistics> sums = new TreeMap<>();
         operators.forEach(ofMorsel ->

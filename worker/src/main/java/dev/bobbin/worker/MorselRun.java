@@ -3,9 +3,9 @@ package dev.bobbin.worker;
 import com.google.common.base.Stopwatch;
 import dev.bobbin.control.AttemptPriority;
 import dev.bobbin.core.thread.ThreadControl;
-import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.worker.output.ChunkSink;
-import dev.bobbin.worker.output.TaskRunner;
+import dev.bobbin.worker.output.MorselRunner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ final class MorselRun {
 
     private final Attempt attempt;
     private final int offset;
-    private final AttemptFiles files;
+    private final MorselFiles files;
     private final StoppableThread thread = new StoppableThread();
     private final List<Runnable> failureActions = new ArrayList<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -35,7 +35,7 @@ final class MorselRun {
     private volatile boolean hasYielded;
     private volatile boolean lostPermit;
     private volatile double progress;
-    private volatile TaskRunner.@Nullable Result result;
+    private volatile MorselRunner.@Nullable Result result;
 
     // Only the heap guard's thread accesses the next two fields.
     private long sampledAllocationBytes;
@@ -50,7 +50,7 @@ final class MorselRun {
     MorselRun(Attempt attempt, int offset) {
         this.attempt = attempt;
         this.offset = offset;
-        files = new AttemptFiles(getStage().getSharedFiles());
+        files = new MorselFiles(getStage().getSharedFiles());
     }
 
     Attempt getAttempt() {
@@ -69,7 +69,7 @@ final class MorselRun {
         return attempt.getPriority();
     }
 
-    AttemptFiles getFiles() {
+    MorselFiles getFiles() {
         return files;
     }
 
@@ -223,7 +223,7 @@ final class MorselRun {
     }
 
     /** Returns null unless it has computed its whole output. */
-    TaskRunner.@Nullable Result getResult() {
+    MorselRunner.@Nullable Result getResult() {
         return result;
     }
 
@@ -236,7 +236,7 @@ final class MorselRun {
     }
 
     /** {@code onSlotIdle} runs whenever another morsel may start beside this one. */
-    void run(WorkerContext context, TaskRunner runner, Runnable onSlotIdle) {
+    void run(WorkerContext context, MorselRunner runner, Runnable onSlotIdle) {
         thread.enter();
         Throwable failure = null;
         try {
@@ -255,15 +255,15 @@ final class MorselRun {
         ended.complete(null);
     }
 
-    private TaskRunner.Result computeOutput(WorkerContext context, TaskRunner runner, Runnable onSlotIdle)
+    private MorselRunner.Result computeOutput(WorkerContext context, MorselRunner runner, Runnable onSlotIdle)
             throws IOException {
         if (getStage().hasInputs()) {
             context.faultInjector().awaitRelease(this);
         }
-        TaskInputs inputs = attempt.decodeInputs(offset);
-        try (AttemptEnvironment environment = new AttemptEnvironment(context, this, inputs, onSlotIdle)) {
+        MorselInputs inputs = attempt.decodeInputs(offset);
+        try (WorkerEnvironment environment = new WorkerEnvironment(context, this, inputs, onSlotIdle)) {
             ChunkSink sink = attempt.getOutput().openMorsel(offset, environment::await);
-            TaskRunner.Result computed = new ThreadControl(environment::yieldIfNeeded, environment::checkArraySize)
+            MorselRunner.Result computed = new ThreadControl(environment::yieldIfNeeded, environment::checkArraySize)
                     .call(() -> runner.run(inputs, environment, sink));
             outputBytes = sink.getSizeBytes();
             environment.reportProgress(1);

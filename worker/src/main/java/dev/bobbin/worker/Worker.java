@@ -30,7 +30,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
-import dev.bobbin.worker.output.TaskRunner;
+import dev.bobbin.worker.output.MorselRunner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -55,7 +55,7 @@ final class Worker {
     private final AttemptSlots slots;
 
     @GuardedBy("this")
-    private final StuckAttempts stuckAttempts;
+    private final StuckMorsels stuckMorsels;
 
     @GuardedBy("this")
     private final Map<StageKey, WorkerStage> stages = new LinkedHashMap<>();
@@ -101,7 +101,7 @@ final class Worker {
         this.context = context;
         this.attemptExecutor = attemptExecutor;
         slots = new AttemptSlots(context.info());
-        stuckAttempts = new StuckAttempts(context.info());
+        stuckMorsels = new StuckMorsels(context.info());
     }
 
     /**
@@ -176,7 +176,7 @@ final class Worker {
         for (AttemptProgress progress : heartbeat.attempts()) {
             demoteIfOverLimits(progress);
         }
-        for (MorselRun morsel : stuckAttempts.selectMorsels(slots.listRunning())) {
+        for (MorselRun morsel : stuckMorsels.selectMorsels(slots.listRunning())) {
             LOG.warn(
                     "Attempt {} loses a slot, because its thread has not returned since its cancellation",
                     morsel.getAttempt().getId());
@@ -327,7 +327,7 @@ final class Worker {
     private void startMorsel(MorselRun morsel) {
         Attempt attempt = morsel.getAttempt();
         slots.listRunning().forEach(other -> attempt.recordOverlap(other.getAttempt()));
-        TaskRunner runner = attempt.getStage().acquire();
+        MorselRunner runner = attempt.getStage().acquire();
         if (morsel.getOffset() == 0) {
             reportProgress(attempt);
             var _ = attempt.awaitOutput()
@@ -344,7 +344,7 @@ final class Worker {
 
     private synchronized void finishMorsel(MorselRun morsel) {
         Attempt attempt = morsel.getAttempt();
-        boolean wasStuck = stuckAttempts.removeMorsel(morsel);
+        boolean wasStuck = stuckMorsels.removeMorsel(morsel);
         if (slots.release(morsel) || wasStuck) {
             attempt.getStage().release();
         }

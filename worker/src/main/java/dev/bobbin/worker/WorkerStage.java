@@ -12,7 +12,7 @@ import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.worker.input.SavedInput;
-import dev.bobbin.worker.output.TaskRunner;
+import dev.bobbin.worker.output.MorselRunner;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -116,12 +116,12 @@ final class WorkerStage {
     }
 
     /** Keeps the shared inputs loaded until {@link #release()}. */
-    synchronized TaskRunner acquire() {
+    synchronized MorselRunner acquire() {
         if (execution == null) {
             execution = new StageExecution(fragment);
         }
         runningCount++;
-        return new TaskRunner(fragment, execution);
+        return new MorselRunner(fragment, execution);
     }
 
     synchronized void release() {

@@ -44,9 +44,9 @@ import dev.bobbin.plan.node.Union;
 import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.Fragment;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.SharedInput;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.rpc.Service;
@@ -460,7 +460,7 @@ class WorkerTest {
     /** Runs one task of a new stage, whose shared input has 8,000 bytes of values and an estimate of 0. */
     private WorkerStage runStageWithSharedInput(int stageId) {
         Values rows = new Values(TYPES, Collections.nCopies(1000, ONE_ROW.rows().getFirst()));
-        SharedInput input = new SharedInput(0, rows, List.of(new TaskInputs(Map.of(), Map.of(), 0)), 1 << 20);
+        SharedInput input = new SharedInput(0, rows, List.of(new MorselInputs(Map.of(), Map.of(), 0)), 1 << 20);
         defineStage(
                 QUERY_ID,
                 stageId,
@@ -496,7 +496,7 @@ class WorkerTest {
         send(new StartAttempt(
                 1,
                 attemptId,
-                List.of(RecordCodec.encode(new TaskInputs(Map.of(), slices, 0))),
+                List.of(RecordCodec.encode(new MorselInputs(Map.of(), slices, 0))),
                 priority,
                 recovery,
                 spoolNodes.stream().map(SpoolNode::getEndpoint).toList()));

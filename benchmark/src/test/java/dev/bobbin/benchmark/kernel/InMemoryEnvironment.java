@@ -8,11 +8,11 @@ import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.execution.operator.Sources;
+import dev.bobbin.execution.task.MorselEnvironment;
 import dev.bobbin.execution.task.SpillSpace;
-import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
-import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.spi.registry.Catalogs;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The environment of a task whose inputs are batches in memory, and which has enough memory not to spill. */
-final class InMemoryEnvironment implements TaskEnvironment {
+final class InMemoryEnvironment implements MorselEnvironment {
     private final List<List<Batch>> inputs = new ArrayList<>();
 
     ExchangeRead addInput(List<Type> types, List<Batch> batches) {
@@ -32,8 +32,8 @@ final class InMemoryEnvironment implements TaskEnvironment {
                 id, id, types, IntStream.range(0, types.size()).boxed().toList());
     }
 
-    TaskInputs getInputs() {
-        return new TaskInputs(
+    MorselInputs getInputs() {
+        return new MorselInputs(
                 Map.of(),
                 IntStream.range(0, inputs.size())
                         .boxed()

@@ -28,7 +28,7 @@ import dev.bobbin.plan.node.WindowFrame.BoundType;
 import dev.bobbin.plan.node.WindowModifiers;
 import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.worker.output.TaskRunner;
+import dev.bobbin.worker.output.MorselRunner;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -206,14 +206,14 @@ public class OperatorBenchmark {
         long[] rowCount = {0};
         try (StageExecution execution = new StageExecution(fragment)) {
             if (operator == Operator.PARTITION_AND_ENCODE) {
-                new TaskRunner(fragment, execution)
+                new MorselRunner(fragment, execution)
                         .run(
                                 environment.getInputs(),
                                 environment,
                                 (_, blockRowCount, _) -> rowCount[0] += blockRowCount);
             } else {
                 Sources.drain(
-                        execution.openTask(environment.getInputs(), environment),
+                        execution.openMorsel(environment.getInputs(), environment),
                         batch -> rowCount[0] += batch.rowCount());
             }
         }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The saved stages of one query, in memory. */
 final class LocalExchange implements SavedStages {
-    record TaskOutput(int partitionCount, List<OutputBlock> blocks) {}
+    record MorselOutput(int partitionCount, List<OutputBlock> blocks) {}
 
     /** @param offset the bytes of the partition's earlier blocks */
     private record IndexedBlock(OutputBlock block, long offset) {
@@ -40,16 +40,16 @@ final class LocalExchange implements SavedStages {
         }
     }
 
-    private final Map<Integer, List<TaskOutput>> stages = new HashMap<>();
+    private final Map<Integer, List<MorselOutput>> stages = new HashMap<>();
 
     /** Each stage's blocks by partition, so that a task's work does not grow with the blocks of other tasks. */
     private final Map<Integer, NavigableMap<Integer, List<IndexedBlock>>> indexes = new HashMap<>();
 
-    void save(int stageId, List<TaskOutput> outputs) {
+    void save(int stageId, List<MorselOutput> outputs) {
         stages.put(stageId, outputs);
         NavigableMap<Integer, List<IndexedBlock>> index = new TreeMap<>();
         long[] offsets = new long
-                [outputs.stream().mapToInt(TaskOutput::partitionCount).max().orElse(0)];
+                [outputs.stream().mapToInt(MorselOutput::partitionCount).max().orElse(0)];
         streamBlocks(stageId).forEach(block -> {
             index.computeIfAbsent(block.partition(), _ -> new ArrayList<>())
                     .add(new IndexedBlock(block, offsets[block.partition()]));
@@ -65,7 +65,7 @@ final class LocalExchange implements SavedStages {
 
     int computeChecksum(int stageId) {
         Hasher hasher = Hashing.crc32c().newHasher();
-        for (TaskOutput output : getOutputs(stageId)) {
+        for (MorselOutput output : getOutputs(stageId)) {
             hasher.putInt(output.blocks().size());
             output.blocks()
                     .forEach(block -> hasher.putInt(block.partition())
@@ -74,7 +74,7 @@ final class LocalExchange implements SavedStages {
         return hasher.hash().asInt();
     }
 
-    private List<TaskOutput> getOutputs(int stageId) {
+    private List<MorselOutput> getOutputs(int stageId) {
         return Objects.requireNonNull(stages.get(stageId), "The stage is not saved or was released");
     }
 

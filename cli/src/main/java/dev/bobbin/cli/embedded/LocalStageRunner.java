@@ -8,14 +8,14 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.core.statistics.OperatorStatistics;
 import dev.bobbin.execution.StageExecution;
 import dev.bobbin.plan.stage.Fragment;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.Stage;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.worker.output.MorselRunner;
 import dev.bobbin.worker.output.OutputBlock;
-import dev.bobbin.worker.output.TaskRunner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -39,7 +39,7 @@ record LocalStageRunner(
         Set<TextNotation> textNotations) {
     private static final QueryId QUERY_ID = new QueryId("query_local");
 
-    private record TaskResult(LocalExchange.TaskOutput output, long cpuNanos, List<OperatorStatistics> operators) {}
+    private record TaskResult(LocalExchange.MorselOutput output, long cpuNanos, List<OperatorStatistics> operators) {}
 
     StageProfile run(int stepIndex, Stage stage) {
         long startNanos = System.nanoTime();
@@ -56,14 +56,14 @@ record LocalStageRunner(
                 : planned;
         List<TaskResult> results;
         try (StageExecution execution = new StageExecution(fragment)) {
-            TaskRunner runner = new TaskRunner(fragment, execution);
+            MorselRunner runner = new MorselRunner(fragment, execution);
             List<CompletableFuture<TaskResult>> futures = IntStream.range(
-                            0, stage.tasks().size())
+                            0, stage.morsels().size())
                     .mapToObj(index -> CompletableFuture.supplyAsync(
                             () -> runTask(
                                     runner,
                                     new TaskId(QUERY_ID, stage.id(), index),
-                                    stage.tasks().get(index)),
+                                    stage.morsels().get(index)),
                             executor))
                     .toList();
             join(CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new)));
@@ -81,12 +81,12 @@ record LocalStageRunner(
                 results.stream().flatMap(result -> result.operators().stream()).toList());
     }
 
-    private TaskResult runTask(TaskRunner runner, TaskId taskId, TaskInputs inputs) {
+    private TaskResult runTask(MorselRunner runner, TaskId taskId, MorselInputs inputs) {
         long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         List<OutputBlock> blocks = new ArrayList<>();
-        try (LocalTaskEnvironment environment =
-                new LocalTaskEnvironment(taskId, session, catalogs, exchange, yieldHook, textNotations)) {
-            TaskRunner.Result result = runner.run(
+        try (LocalMorselEnvironment environment =
+                new LocalMorselEnvironment(taskId, session, catalogs, exchange, yieldHook, textNotations)) {
+            MorselRunner.Result result = runner.run(
                     inputs,
                     environment,
                     (partition, rowCount, data) -> blocks.add(new OutputBlock(
@@ -94,7 +94,7 @@ record LocalStageRunner(
                             rowCount,
                             ByteBuffer.allocate(data.remaining()).put(data).flip())));
             return new TaskResult(
-                    new LocalExchange.TaskOutput(result.partitionCount(), blocks),
+                    new LocalExchange.MorselOutput(result.partitionCount(), blocks),
                     ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos,
                     result.operators());
         } catch (IOException e) {

@@ -30,7 +30,7 @@ public record StageProfile(
                 .formatted(
                         stepIndex,
                         stage.id(),
-                        stage.tasks().size(),
+                        stage.morsels().size(),
                         wallNanos / 1_000_000,
                         cpuNanos / 1_000_000,
                         outputRowCount,

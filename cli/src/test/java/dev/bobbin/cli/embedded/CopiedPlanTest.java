@@ -61,7 +61,7 @@ class CopiedPlanTest {
                 execute(sql, Map.of("join_distribution_type", "PARTITIONED", "max_task_input_size", "64kB"));
 
         assertThat(result.rows()).containsExactly(List.of(Value.of(true)));
-        assertThat(result.stages().stream().flatMap(profile -> profile.stage().tasks().stream()))
+        assertThat(result.stages().stream().flatMap(profile -> profile.stage().morsels().stream()))
                 .anyMatch(task -> task.slices().size() == 2
                         && task.slices().values().stream()
                                 .anyMatch(slice -> slice.getStartOffset(slice.partitionStart()) > 0));

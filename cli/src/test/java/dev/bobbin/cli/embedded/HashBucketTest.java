@@ -89,7 +89,7 @@ class HashBucketTest {
 
     private static List<ExchangeSlice.Buckets> listBuckets(LocalQueryRunner.Result result) {
         return result.stages().stream()
-                .flatMap(profile -> profile.stage().tasks().stream())
+                .flatMap(profile -> profile.stage().morsels().stream())
                 .flatMap(morsel -> morsel.slices().values().stream())
                 .flatMap(slice -> Stream.ofNullable(slice.buckets()))
                 .toList();

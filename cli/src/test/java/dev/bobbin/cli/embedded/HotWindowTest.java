@@ -113,7 +113,7 @@ class HotWindowTest {
 
         assertThat(listDividedStages(result))
                 .singleElement()
-                .satisfies(profile -> assertThat(profile.stage().tasks()).hasSizeGreaterThan(1));
+                .satisfies(profile -> assertThat(profile.stage().morsels()).hasSizeGreaterThan(1));
     }
 
     /** The hot partitions form more spans than a plan has reads, so the partitions between some of them are divided too. */

@@ -46,7 +46,7 @@ class SharedMemoryPlanningTest {
         assertThat(executeAndCompare(sql, "sf1", 1 << 20))
                 .filteredOn(profile -> containsNode(profile.stage().fragment().root(), Join.class))
                 .isNotEmpty()
-                .allMatch(profile -> profile.stage().tasks().size() >= WIDTH / 2);
+                .allMatch(profile -> profile.stage().morsels().size() >= WIDTH / 2);
     }
 
     @ParameterizedTest

@@ -107,7 +107,7 @@ class StagePlanningTest {
                         "256"));
 
         assertThat(result.stages().stream()
-                        .flatMap(profile -> profile.stage().tasks().stream())
+                        .flatMap(profile -> profile.stage().morsels().stream())
                         .flatMap(task -> task.slices().values().stream())
                         .filter(slice ->
                                 slice.buckets() != null && slice.buckets().fraction() < 1)
@@ -134,7 +134,7 @@ class StagePlanningTest {
         LocalQueryRunner.Result first = execute(sql, "sf1", settings);
         LocalQueryRunner.Result second = execute(sql, "sf1", settings);
 
-        assertThat(first.stages()).anyMatch(profile -> profile.stage().tasks().size() > 1);
+        assertThat(first.stages()).anyMatch(profile -> profile.stage().morsels().size() > 1);
         assertThat(second.rows()).isNotEmpty().isEqualTo(first.rows());
         assertThat(second.stages())
                 .usingRecursiveFieldByFieldElementComparatorOnFields("outputRowCount", "outputBytes")
@@ -238,7 +238,7 @@ class StagePlanningTest {
 
         assertThat(stages)
                 .singleElement()
-                .satisfies(profile -> assertThat(profile.stage().tasks()).hasSize(1));
+                .satisfies(profile -> assertThat(profile.stage().morsels()).hasSize(1));
     }
 
     @Test
@@ -274,7 +274,7 @@ class StagePlanningTest {
                 execute("SELECT event_id FROM scan_events WHERE event_id % 1000 = 7 LIMIT 5", "sf1000", Map.of());
 
         assertThat(result.rows()).hasSize(5);
-        assertThat(result.stages().getFirst().stage().tasks()).hasSizeLessThanOrEqualTo(8);
+        assertThat(result.stages().getFirst().stage().morsels()).hasSizeLessThanOrEqualTo(8);
         assertThat(result.stages()).hasSize(2);
     }
 
@@ -287,7 +287,7 @@ class StagePlanningTest {
                 .stages();
 
         List<ExchangeSlice> slices = stages.stream()
-                .flatMap(profile -> profile.stage().tasks().stream())
+                .flatMap(profile -> profile.stage().morsels().stream())
                 .flatMap(task -> task.slices().values().stream())
                 .toList();
         assertThat(slices).anyMatch(slice -> slice.getStartOffset(slice.partitionStart()) > 0);
@@ -323,7 +323,7 @@ class StagePlanningTest {
 
         assertThat(result.stages())
                 .anyMatch(profile -> profile.stage().fragment().output() instanceof StageOutput.Range);
-        assertThat(result.stages().getLast().stage().tasks()).hasSizeGreaterThan(4);
+        assertThat(result.stages().getLast().stage().morsels()).hasSizeGreaterThan(4);
         assertThat(result.rows().stream()
                         .map(row -> -((Value.LongValue) row.getFirst()).value())
                         .toList())

@@ -63,7 +63,7 @@ class TableBucketsTest {
 
         assertThat(equalBuckets.rows()).isEqualTo(expected.rows());
         assertThat(equalBuckets.stages()).hasSize(2);
-        assertThat(equalBuckets.stages().getFirst().stage().tasks()).hasSizeGreaterThan(3);
+        assertThat(equalBuckets.stages().getFirst().stage().morsels()).hasSizeGreaterThan(3);
         assertThat(differentBuckets.rows()).isEqualTo(expected.rows());
         assertThat(differentBuckets.stages()).hasSizeGreaterThan(2);
     }

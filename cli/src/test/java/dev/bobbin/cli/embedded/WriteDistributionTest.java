@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
-import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.spi.registry.CatalogLoader;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,7 +46,7 @@ class WriteDistributionTest {
         List<StageProfile> stages =
                 createTable("", ORDERS + " WHERE o_custkey % 1000 = 1 AND o_orderkey % 3 = 0", "256MB");
 
-        assertThat(stages.getFirst().stage().tasks()).hasSizeGreaterThan(1);
+        assertThat(stages.getFirst().stage().morsels()).hasSizeGreaterThan(1);
         assertThat(countFiles(stages)).isEqualTo(1);
     }
 
@@ -73,7 +73,7 @@ class WriteDistributionTest {
     void eachPartitionGetsOneFile() {
         List<StageProfile> stages = createTable("'month(o_orderdate)'", ORDERS, "256MB");
 
-        assertThat(stages.getLast().stage().tasks()).hasSizeGreaterThanOrEqualTo(4);
+        assertThat(stages.getLast().stage().morsels()).hasSizeGreaterThanOrEqualTo(4);
         assertThat(countFiles(stages)).isEqualTo(80);
     }
 
@@ -86,8 +86,8 @@ class WriteDistributionTest {
                 "2MB");
 
         long hotFileCount = countFiles(stages) - 20;
-        List<Long> taskSizes = stages.getLast().stage().tasks().stream()
-                .map(TaskInputs::estimatedSizeBytes)
+        List<Long> taskSizes = stages.getLast().stage().morsels().stream()
+                .map(MorselInputs::estimatedSizeBytes)
                 .toList();
         assertThat(hotFileCount).isBetween(2L, 5L);
         assertThat(taskSizes).allMatch(sizeBytes -> sizeBytes < 4 << 20);

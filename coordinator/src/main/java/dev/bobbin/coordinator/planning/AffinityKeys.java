@@ -35,9 +35,9 @@ final class AffinityKeys {
         if (remoteInputIds.isEmpty()) {
             return new int[0];
         }
-        int[] keys = new int[stage.tasks().size()];
+        int[] keys = new int[stage.morsels().size()];
         for (int index = 0; index < keys.length; index++) {
-            var splits = stage.tasks().get(index).splits();
+            var splits = stage.morsels().get(index).splits();
             keys[index] = remoteInputIds.stream()
                     .flatMap(inputId -> splits.getOrDefault(inputId, List.of()).stream())
                     .mapToInt(AffinityKeys::hashSplit)

@@ -27,11 +27,11 @@ import dev.bobbin.plan.PlannedChange;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.stage.Fragment;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.SharedInput;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.Stage;
-import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.adaptive.AdaptivePlanner;
 import dev.bobbin.planner.adaptive.PlanningStep;
@@ -259,7 +259,7 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
 
         if (step.remainingPlan() != null) {
             long plannedBytes = sumSplitSizes(step.stages().stream()
-                    .flatMap(stage -> stage.tasks().stream())
+                    .flatMap(stage -> stage.morsels().stream())
                     .flatMap(task -> task.splits().values().stream()));
             peakBytes += (long) (SHUFFLED_FRACTION * Math.max(0, inputBytes - plannedBytes));
         }
@@ -325,13 +325,15 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
                 stage.id(),
                 describeFragment(stage.fragment()),
                 RecordCodec.encodePlan(stage.fragment()),
-                stage.tasks().stream().map(RecordCodec::encode).toList(),
-                stage.tasks().stream().mapToLong(TaskInputs::estimatedSizeBytes).toArray(),
+                stage.morsels().stream().map(RecordCodec::encode).toList(),
+                stage.morsels().stream()
+                        .mapToLong(MorselInputs::estimatedSizeBytes)
+                        .toArray(),
                 AffinityKeys.computeKeys(stage, catalogs),
-                IntStream.range(1, stage.tasks().size())
-                        .filter(index -> stage.tasks()
+                IntStream.range(1, stage.morsels().size())
+                        .filter(index -> stage.morsels()
                                 .get(index)
-                                .readsSameBlocks(stage.tasks().get(index - 1)))
+                                .readsSameBlocks(stage.morsels().get(index - 1)))
                         .toArray(),
                 stage.maxTaskInputBytes(),
                 stage.inputStageIds(),

@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param description the operators as indented text
  * @param fragment an encoded {@code Fragment}
- * @param morselInputs an encoded {@code TaskInputs} for each morsel
+ * @param morselInputs an encoded {@code MorselInputs} for each morsel
  * @param morselSizesBytes the estimated input size of each morsel
  * @param morselAffinityKeys equal for morsels that are likely to read the same remote splits; empty if the stage reads none
  * @param sharedReadIndexes the ascending indexes of the morsels that read the same blocks as the one before

@@ -18,7 +18,7 @@ public final class Aggregations {
     private final OperatorContext memory;
     private final Supplier<HashAggregation> hashAggregation;
 
-    /** {@code partitionCount} is the number of hash partitions of the task's output, or 1 for another kind of output. */
+    /** {@code partitionCount} is the number of hash partitions of the morsel's output, or 1 for another kind of output. */
     public Aggregations(Aggregate node, int partitionCount, OperatorContext context) {
         this.node = node;
         this.partitionCount = partitionCount;

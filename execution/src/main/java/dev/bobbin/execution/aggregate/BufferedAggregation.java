@@ -107,7 +107,7 @@ final class BufferedAggregation {
         states.updateMemory();
         // The states of a partition that fits in memory are bounded by its size.
         if (rows.isSpilled()) {
-            states.checkFitsInTask();
+            states.checkFitsInMorsel();
         }
     }
 }

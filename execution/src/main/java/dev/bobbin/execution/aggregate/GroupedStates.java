@@ -90,9 +90,9 @@ final class GroupedStates {
         memory.setUsedBytes(VectorBuilder.estimateCapacityBytes(groups.getSizeBytes() + states.getSizeBytes()));
     }
 
-    /** Fails the task if the states, which cannot be divided further, exceed its memory. */
-    void checkFitsInTask() {
-        memory.checkFitsInTask("The state of one aggregation group", states.getSizeBytes());
+    /** Fails the morsel if the states, which cannot be divided further, exceed its memory. */
+    void checkFitsInMorsel() {
+        memory.checkFitsInMorsel("The state of one aggregation group", states.getSizeBytes());
     }
 
     int getGroupCount() {

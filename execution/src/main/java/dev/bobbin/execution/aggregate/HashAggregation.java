@@ -72,7 +72,7 @@ final class HashAggregation {
                 states.add(batch);
                 rowCount += batch.rowCount();
                 if ((states.getGroupCount() == 1 || depth == MAX_DEPTH) && !hasDistinctCall()) {
-                    states.checkFitsInTask();
+                    states.checkFitsInMorsel();
                 }
             }
             return states.read(true);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * duplicates, or when grouping removes little. In the last case it converts rows to states one by one for a while, and
  * then tries again, because the input may change. Row and group counts alone decide.
  *
- * <p>Meanwhile it still groups each key that would fill an exchange partition, since one task would get all of its rows.
+ * <p>Meanwhile it still groups each key that would fill an exchange partition, since one morsel would get all of its rows.
  */
 final class PartialReducer {
     private static final int MAX_SAMPLE_GROUP_COUNT = 1 << 16;

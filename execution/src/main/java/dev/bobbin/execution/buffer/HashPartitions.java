@@ -61,7 +61,7 @@ public final class HashPartitions {
         keyTypes = Arrays.stream(keyColumns).mapToObj(types::get).toList();
         this.types = types;
         // The count is the same for both sides of a join.
-        long maxPartitionCount = context.getTask().getMemoryLimitBytes() / MIN_BYTES_PER_PARTITION;
+        long maxPartitionCount = context.getMorsel().getMemoryLimitBytes() / MIN_BYTES_PER_PARTITION;
         partitionBits = Math.clamp(
                 Long.SIZE - 1 - Long.numberOfLeadingZeros(maxPartitionCount), MIN_PARTITION_BITS, MAX_PARTITION_BITS);
         memory = context.createMemoryHolder();

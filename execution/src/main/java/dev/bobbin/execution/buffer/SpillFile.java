@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Rows in a temporary file, as checksummed blocks. The file is created at the first block and deleted with the task. */
+/** Rows in a temporary file, as checksummed blocks. The file is created at the first block and deleted with the morsel. */
 public final class SpillFile {
 
     private final List<Type> types;
@@ -26,8 +26,8 @@ public final class SpillFile {
     public SpillFile(List<Type> types, OperatorContext context) {
         this.types = types;
         this.context = context;
-        file = new BlockFile(context.getTask().getEnvironment().getSpillSpace());
-        context.getTask().addCleanupAction(file::delete);
+        file = new BlockFile(context.getMorsel().getEnvironment().getSpillSpace());
+        context.getMorsel().addCleanupAction(file::delete);
     }
 
     public void writeBlock(Batch batch) {

@@ -12,7 +12,7 @@ import dev.bobbin.plan.node.BloomFilterWords;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Builds one task's part of a saved Bloom filter. It holds only the pages that the task's range of hashes falls in. */
+/** Builds one morsel's part of a saved Bloom filter. It holds only the pages that the morsel's range of hashes falls in. */
 public final class BloomFilterOperator {
     private static final int PAGE_WORD_COUNT = 1024;
 

@@ -24,7 +24,7 @@ final class DisjunctionCursor implements MatchCursor {
                 new ArrayList<>(Expressions.splitConjuncts(spec.getNode().filter()));
         for (List<MatchKey> keys : spec.getAlternatives()) {
             PairFilter filter =
-                    PairFilter.create(Expressions.combineConjuncts(conjuncts), probeColumnCount, spec.getTask());
+                    PairFilter.create(Expressions.combineConjuncts(conjuncts), probeColumnCount, spec.getMorsel());
             cursors.add(TableCursor.create(spec, build, keys, filter, true));
             Expression hasKeys = Expressions.combineConjuncts(
                     keys.stream().map(key -> key.toPredicate(probeColumnCount)).toList());

@@ -10,9 +10,9 @@ import dev.bobbin.execution.buffer.HashPartitions;
 import dev.bobbin.execution.buffer.RowBuffer;
 import dev.bobbin.execution.hash.RowStore;
 import dev.bobbin.execution.operator.Sources;
+import dev.bobbin.execution.task.MorselContext;
 import dev.bobbin.execution.task.OperatorContext;
 import dev.bobbin.execution.task.Parallelizer;
-import dev.bobbin.execution.task.TaskContext;
 import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.JoinKey;
 import java.util.List;
@@ -34,12 +34,12 @@ public final class HashJoin {
     private RowStore chunk;
 
     public HashJoin(Join node, OperatorContext context) {
-        spec = new JoinSpec(node, context.getTask());
+        spec = new JoinSpec(node, context.getMorsel());
         memory = context.createMemoryHolder();
         chunk = new RowStore(spec.getBuildTypes());
     }
 
-    /** Joins {@code probe} with the rows of {@code build}, which this task reads. A further call, after the result is closed, reuses the memory. */
+    /** Joins {@code probe} with the rows of {@code build}, which this morsel reads. A further call, after the result is closed, reuses the memory. */
     public BatchSource open(BatchSource probe, BatchSource build) {
         memory.resume();
         BatchSource output = Sources.defer(() -> joinInputs(probe, build, 0, true));
@@ -49,10 +49,11 @@ public final class HashJoin {
         });
     }
 
-    /** Joins {@code probe} with a build side that the tasks of a worker share. */
-    public static BatchSource openShared(Join node, BatchSource probe, Supplier<BuildSide> build, TaskContext task) {
+    /** Joins {@code probe} with a build side that the morsels of a worker share. */
+    public static BatchSource openShared(
+            Join node, BatchSource probe, Supplier<BuildSide> build, MorselContext morsel) {
         return Sources.runAfter(
-                Sources.defer(() -> probeTable(new JoinSpec(node, task), probe, build.get(), new ProbeHistory())),
+                Sources.defer(() -> probeTable(new JoinSpec(node, morsel), probe, build.get(), new ProbeHistory())),
                 probe::close);
     }
 
@@ -144,7 +145,7 @@ public final class HashJoin {
         }
 
         BuildSide takeChunk() {
-            return new LocalBuildSide(chunk.build(), memory.getTask());
+            return new LocalBuildSide(chunk.build(), memory.getMorsel());
         }
 
         /** Returns the chunk followed by the unread rows. */
@@ -157,7 +158,7 @@ public final class HashJoin {
         }
     }
 
-    private record LocalBuildSide(Batch rows, TaskContext task) implements BuildSide {
+    private record LocalBuildSide(Batch rows, MorselContext morsel) implements BuildSide {
         @Override
         public Batch getRows() {
             return rows;
@@ -166,13 +167,13 @@ public final class HashJoin {
         @Override
         public JoinTable getTable(TableLayout layout) {
             return new JoinTable(
-                    rows, layout, 0, task.getSession(), Parallelizer.createSequential(task::yieldIfNeeded));
+                    rows, layout, 0, morsel.getSession(), Parallelizer.createSequential(morsel::yieldIfNeeded));
         }
 
         @Override
         public SpatialTable getSpatialTable(SpatialTable.Layout layout) {
             return new SpatialTable(
-                    rows, layout, task.getSession(), Parallelizer.createSequential(task::yieldIfNeeded), _ -> {});
+                    rows, layout, morsel.getSession(), Parallelizer.createSequential(morsel::yieldIfNeeded), _ -> {});
         }
     }
 }

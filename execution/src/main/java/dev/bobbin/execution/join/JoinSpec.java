@@ -2,7 +2,7 @@ package dev.bobbin.execution.join;
 
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
-import dev.bobbin.execution.task.TaskContext;
+import dev.bobbin.execution.task.MorselContext;
 import dev.bobbin.functions.expression.SpatialCondition;
 import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.JoinKey;
@@ -15,16 +15,16 @@ final class JoinSpec {
     private final Join node;
     private final List<Type> probeTypes;
     private final List<Type> buildTypes;
-    private final TaskContext task;
+    private final MorselContext morsel;
     private final List<MatchKey> keys;
     private final List<List<MatchKey>> alternatives;
     private final @Nullable SpatialCondition spatialCondition;
     private final JoinBounds bounds;
     private final @Nullable PairFilter filter;
 
-    JoinSpec(Join node, TaskContext task) {
+    JoinSpec(Join node, MorselContext morsel) {
         this.node = node;
-        this.task = task;
+        this.morsel = morsel;
         probeTypes = node.left().getOutputTypes();
         buildTypes = node.right().getOutputTypes();
         keys = node.keys().stream()
@@ -35,7 +35,7 @@ final class JoinSpec {
                 ? AlternativeKeys.extract(node.filter(), probeTypes.size())
                 : List.of();
         bounds = spatialCondition != null ? JoinBounds.NONE : JoinBounds.of(node.bounds());
-        filter = PairFilter.create(node.filter(), probeTypes.size(), task);
+        filter = PairFilter.create(node.filter(), probeTypes.size(), morsel);
     }
 
     Join getNode() {
@@ -72,15 +72,15 @@ final class JoinSpec {
     long estimateSpatialTableBytes(Batch buildRows) {
         return spatialCondition == null
                 ? 0
-                : SpatialTable.Layout.of(this, spatialCondition).estimateSizeBytes(buildRows, task.getSession());
+                : SpatialTable.Layout.of(this, spatialCondition).estimateSizeBytes(buildRows, morsel.getSession());
     }
 
     JoinBounds getBounds() {
         return bounds;
     }
 
-    TaskContext getTask() {
-        return task;
+    MorselContext getMorsel() {
+        return morsel;
     }
 
     @Nullable

@@ -16,7 +16,7 @@ interface MatchCursor {
         PairFilter filter = spec.getFilter();
         Supplier<MatchCursor> table = () -> TableCursor.create(spec, build, spec.getKeys(), filter, listsRows);
         return filter != null && spec.getKeys().isEmpty() && spec.getBounds().equals(JoinBounds.NONE)
-                ? new NestedLoopCursor(build.getRows(), filter, table, spec.getTask())
+                ? new NestedLoopCursor(build.getRows(), filter, table, spec.getMorsel())
                 : table.get();
     }
 

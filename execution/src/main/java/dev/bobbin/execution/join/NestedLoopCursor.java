@@ -4,7 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.execution.hash.Selections;
-import dev.bobbin.execution.task.TaskContext;
+import dev.bobbin.execution.task.MorselContext;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,7 @@ final class NestedLoopCursor implements MatchCursor {
     private final Batch build;
     private final PairFilter filter;
     private final Supplier<MatchCursor> smallBatchCursor;
-    private final TaskContext task;
+    private final MorselContext morsel;
     private @Nullable MatchCursor delegate;
     private Batch probe = new Batch(0);
     private int nextBuildRow;
@@ -28,11 +28,11 @@ final class NestedLoopCursor implements MatchCursor {
     private int[] probeRows = new int[0];
     private int[] buildRows = new int[0];
 
-    NestedLoopCursor(Batch build, PairFilter filter, Supplier<MatchCursor> smallBatchCursor, TaskContext task) {
+    NestedLoopCursor(Batch build, PairFilter filter, Supplier<MatchCursor> smallBatchCursor, MorselContext morsel) {
         this.build = build;
         this.filter = filter;
         this.smallBatchCursor = Suppliers.memoize(smallBatchCursor::get);
-        this.task = task;
+        this.morsel = morsel;
     }
 
     @Override
@@ -110,7 +110,7 @@ final class NestedLoopCursor implements MatchCursor {
     }
 
     private int selectMatches(Batch batch, int buildRow) {
-        task.yieldIfNeeded();
+        morsel.yieldIfNeeded();
         selectedRows = Buffers.ensureLength(selectedRows, batch.rowCount());
         return filter.selectPassing(batch, build, buildRow, selectedRows);
     }

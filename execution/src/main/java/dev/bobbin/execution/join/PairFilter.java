@@ -3,7 +3,7 @@ package dev.bobbin.execution.join;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.execution.operator.ColumnSubset;
-import dev.bobbin.execution.task.TaskContext;
+import dev.bobbin.execution.task.MorselContext;
 import dev.bobbin.functions.expression.ExpressionCompiler;
 import dev.bobbin.functions.expression.RowSelector;
 import dev.bobbin.plan.expression.Expression;
@@ -16,15 +16,15 @@ final class PairFilter {
     private final RowSelector selector;
     private int[] selectedPairs = new int[0];
 
-    private PairFilter(Expression predicate, int probeColumnCount, TaskContext task) {
+    private PairFilter(Expression predicate, int probeColumnCount, MorselContext morsel) {
         ColumnSubset columns = ColumnSubset.of(List.of(predicate));
         gatherer = new PairGatherer(columns.columns(), probeColumnCount);
-        selector = ExpressionCompiler.compileFilter(columns.remap(predicate), task.createEvaluationContext());
+        selector = ExpressionCompiler.compileFilter(columns.remap(predicate), morsel.createEvaluationContext());
     }
 
     /** Returns null if every pair passes. */
-    static @Nullable PairFilter create(Expression predicate, int probeColumnCount, TaskContext task) {
-        return predicate.equals(Expression.TRUE) ? null : new PairFilter(predicate, probeColumnCount, task);
+    static @Nullable PairFilter create(Expression predicate, int probeColumnCount, MorselContext morsel) {
+        return predicate.equals(Expression.TRUE) ? null : new PairFilter(predicate, probeColumnCount, morsel);
     }
 
     /** Moves the pairs that pass to the front of both arrays, and returns their count. */

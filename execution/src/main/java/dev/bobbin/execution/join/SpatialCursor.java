@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
-import dev.bobbin.execution.task.TaskContext;
+import dev.bobbin.execution.task.MorselContext;
 import dev.bobbin.functions.expression.SpatialCondition;
 import dev.bobbin.functions.kernel.WorkCounter;
 import dev.bobbin.geospatial.index.BoxTree;
@@ -34,7 +34,7 @@ final class SpatialCursor implements MatchCursor {
     /** A probe geometry is indexed for its test with this number. */
     private static final int FIRST_INDEXED_TEST = 4;
 
-    private final TaskContext task;
+    private final MorselContext morsel;
     private final SpatialTest test;
 
     /** The predicate of a build polygon and a probe point, unless the test is another one. */
@@ -72,15 +72,15 @@ final class SpatialCursor implements MatchCursor {
     private boolean hasUntestedPairs;
 
     SpatialCursor(JoinSpec spec, SpatialCondition condition, BuildSide build) {
-        task = spec.getTask();
+        morsel = spec.getMorsel();
         test = condition.test();
         locationTest =
                 test instanceof SpatialTest.Topology(SpatialPredicate predicate) ? predicate.swapOperands() : null;
         table = build.getSpatialTable(SpatialTable.Layout.of(spec, condition));
         prober = table.createProber();
         searcher = table.createSearcher();
-        keys = new KeyEvaluator(spec.getKeys().stream().map(MatchKey::probe).toList(), task.getSession());
-        reader = new SpatialOperands.Reader(condition.left(), test.metric(), task.getSession());
+        keys = new KeyEvaluator(spec.getKeys().stream().map(MatchKey::probe).toList(), morsel.getSession());
+        reader = new SpatialOperands.Reader(condition.left(), test.metric(), morsel.getSession());
         // Error deferral may repeat the condition, first in a form that accepts failing pairs.
         Map<Boolean, List<Expression>> conjuncts = Expressions.splitConjuncts(
                         spec.getNode().filter())
@@ -90,11 +90,11 @@ final class SpatialCursor implements MatchCursor {
         residualFilter = PairFilter.create(
                 Expressions.combineConjuncts(requireNonNull(conjuncts.get(false))),
                 spec.getProbeTypes().size(),
-                task);
+                morsel);
         spatialFilter = requireNonNull(PairFilter.create(
                 Expressions.combineConjuncts(requireNonNull(conjuncts.get(true))),
                 spec.getProbeTypes().size(),
-                task));
+                morsel));
     }
 
     @Override
@@ -120,7 +120,7 @@ final class SpatialCursor implements MatchCursor {
 
     private int readPairs(boolean stopsAtFirstMatch) {
         SpatialOperands probeOperands = requireNonNull(operands);
-        task.yieldIfNeeded();
+        morsel.yieldIfNeeded();
         hasUntestedPairs = false;
         int count = 0;
         while (count < MAX_PAIR_COUNT && hasMorePairs()) {

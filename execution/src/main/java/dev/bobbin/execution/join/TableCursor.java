@@ -2,7 +2,7 @@ package dev.bobbin.execution.join;
 
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
-import dev.bobbin.execution.task.TaskContext;
+import dev.bobbin.execution.task.MorselContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,7 @@ final class TableCursor implements MatchCursor {
     private final SortedLists.@Nullable Narrower narrower;
     private final KeyEvaluator keys;
     private final @Nullable PairFilter filter;
-    private final TaskContext task;
+    private final MorselContext morsel;
 
     private Batch probe = new Batch(0);
     // The probe rows whose key is in the table, with the range of listed rows that each has yet to be paired with.
@@ -30,13 +30,13 @@ final class TableCursor implements MatchCursor {
     private int[] probeRows = new int[0];
     private int[] buildRows = new int[0];
 
-    TableCursor(JoinTable table, List<MatchKey> keys, @Nullable PairFilter filter, TaskContext task) {
+    TableCursor(JoinTable table, List<MatchKey> keys, @Nullable PairFilter filter, MorselContext morsel) {
         this.table = table;
         this.filter = filter;
-        this.task = task;
+        this.morsel = morsel;
         prober = table.getIndex().createProber();
-        narrower = table.createNarrower(task.getSession());
-        this.keys = new KeyEvaluator(keys.stream().map(MatchKey::probe).toList(), task.getSession());
+        narrower = table.createNarrower(morsel.getSession());
+        this.keys = new KeyEvaluator(keys.stream().map(MatchKey::probe).toList(), morsel.getSession());
     }
 
     static TableCursor create(
@@ -45,7 +45,7 @@ final class TableCursor implements MatchCursor {
                 build.getTable(TableLayout.of(spec, keys, listsRows || filter != null, null)),
                 keys,
                 filter,
-                spec.getTask());
+                spec.getMorsel());
     }
 
     @Override
@@ -143,7 +143,7 @@ final class TableCursor implements MatchCursor {
     }
 
     private int readPairs(int maxPairsPerRow) {
-        task.yieldIfNeeded();
+        morsel.yieldIfNeeded();
         int count = table.getListStarts() == null ? pairUniqueRows() : pairListedRows(maxPairsPerRow);
         int[] listedRows = table.getListedRows();
         for (int i = 0; listedRows != null && i < count; i++) {

@@ -38,7 +38,8 @@ final class UnknownMatchFinder {
         MatchKey comparison = spec.getKeys().getLast();
         operands = listOperands(comparison);
         probeOperands = new KeyEvaluator(
-                operands.stream().map(MatchKey::probe).toList(), spec.getTask().getSession());
+                operands.stream().map(MatchKey::probe).toList(),
+                spec.getMorsel().getSession());
         boolean nested = operands.stream()
                 .map(operand -> operand.probe().type())
                 .anyMatch(type -> type instanceof ArrayType || type instanceof MapType || type instanceof RowType);
@@ -70,7 +71,7 @@ final class UnknownMatchFinder {
                 new ArrayList<>(Expressions.splitConjuncts(spec.getNode().filter()));
         conjuncts.add(
                 new Call(Operators.IS_NULL, List.of(comparison.toPredicate(probeColumnCount)), SimpleType.BOOLEAN));
-        return PairFilter.create(Expressions.combineConjuncts(conjuncts), probeColumnCount, spec.getTask());
+        return PairFilter.create(Expressions.combineConjuncts(conjuncts), probeColumnCount, spec.getMorsel());
     }
 
     void flagUnknownMatches(Batch batch, byte[] flags) {
@@ -109,7 +110,7 @@ final class UnknownMatchFinder {
                     new NullPattern(operands.stream().map(MatchKey::build).toList(), buildMask);
             JoinTable table = build.getTable(TableLayout.of(spec, keys, filter != null, pattern));
             if (table.getRows().rowCount() > 0) {
-                cursors.add(new TableCursor(table, keys, filter, spec.getTask()));
+                cursors.add(new TableCursor(table, keys, filter, spec.getMorsel()));
             }
         }
         return cursors;

@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the batches that have very many columns, or large text and collections. Rows share such values until an operator copies them, so a
- * batch of the usual row count could otherwise take more memory than a task has.
+ * batch of the usual row count could otherwise take more memory than a morsel has.
  */
 public final class BatchSizeLimiter implements BatchSource {
     static final long MAX_BATCH_BYTES = 2 << 20;
 
     private static final int MAX_NARROW_COLUMN_COUNT = 64;
 
-    /** Each expression and operator has scratch arrays for one batch, so a task holds about ten times this many values. */
+    /** Each expression and operator has scratch arrays for one batch, so a morsel holds about ten times this many values. */
     private static final int MAX_WIDE_VALUE_COUNT = MAX_NARROW_COLUMN_COUNT * Batch.TARGET_ROW_COUNT;
 
     private final BatchSource input;

@@ -3,7 +3,7 @@ package dev.bobbin.execution.operator;
 import dev.bobbin.core.vector.BatchBuilder;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Value;
-import dev.bobbin.execution.task.TaskContext;
+import dev.bobbin.execution.task.MorselContext;
 import dev.bobbin.functions.expression.CompiledProjection;
 import dev.bobbin.functions.expression.ExpressionCompiler;
 import dev.bobbin.functions.expression.RowSelector;
@@ -19,15 +19,15 @@ import java.util.List;
 public final class Projections {
     private Projections() {}
 
-    public static BatchSource openFilter(Filter node, BatchSource input, TaskContext task) {
-        RowSelector selector = ExpressionCompiler.compileFilter(node.predicate(), task.createEvaluationContext());
+    public static BatchSource openFilter(Filter node, BatchSource input, MorselContext morsel) {
+        RowSelector selector = ExpressionCompiler.compileFilter(node.predicate(), morsel.createEvaluationContext());
         return Sources.transform(
                 input, new BatchFilter(selector, node.getOutputTypes().size()));
     }
 
-    public static BatchSource openProject(Project node, BatchSource input, TaskContext task) {
+    public static BatchSource openProject(Project node, BatchSource input, MorselContext morsel) {
         CompiledProjection projection =
-                ExpressionCompiler.compileAll(node.expressions(), task.createEvaluationContext());
+                ExpressionCompiler.compileAll(node.expressions(), morsel.createEvaluationContext());
         boolean mayBuildLargeValues = node.expressions().stream()
                 .anyMatch(expression -> !(expression instanceof Expression.ColumnReference)
                         && BatchSizeLimiter.hasVariableSize(expression.type()));
@@ -39,9 +39,9 @@ public final class Projections {
     }
 
     /** Returns each input batch once for each projection. */
-    public static BatchSource openExpand(Expand node, BatchSource input, TaskContext task) {
+    public static BatchSource openExpand(Expand node, BatchSource input, MorselContext morsel) {
         List<CompiledProjection> projections = node.projections().stream()
-                .map(expressions -> ExpressionCompiler.compileAll(expressions, task.createEvaluationContext()))
+                .map(expressions -> ExpressionCompiler.compileAll(expressions, morsel.createEvaluationContext()))
                 .toList();
         return Sources.flatMap(input, batch -> {
             Iterator<CompiledProjection> remaining = projections.iterator();
@@ -49,19 +49,19 @@ public final class Projections {
         });
     }
 
-    public static BatchSource openValues(Values node, TaskContext task) {
+    public static BatchSource openValues(Values node, MorselContext morsel) {
         return Sources.readRanges(node.rows().size(), (offset, count) -> {
             BatchBuilder rows = new BatchBuilder(node.types(), count);
             for (List<Expression> row : node.rows().subList(offset, offset + count)) {
                 rows.appendValues(row.stream()
-                        .map(expression -> evaluate(expression, task))
+                        .map(expression -> evaluate(expression, morsel))
                         .toList());
             }
             return rows.build();
         });
     }
 
-    private static Value evaluate(Expression expression, TaskContext task) {
-        return ExpressionCompiler.evaluateConstant(expression, task.createEvaluationContext());
+    private static Value evaluate(Expression expression, MorselContext morsel) {
+        return ExpressionCompiler.evaluateConstant(expression, morsel.createEvaluationContext());
     }
 }

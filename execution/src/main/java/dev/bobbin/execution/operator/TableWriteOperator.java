@@ -5,8 +5,8 @@ import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
+import dev.bobbin.execution.task.MorselContext;
 import dev.bobbin.execution.task.OperatorContext;
-import dev.bobbin.execution.task.TaskContext;
 import dev.bobbin.plan.node.TableWrite;
 import dev.bobbin.spi.io.BackgroundIo;
 import dev.bobbin.spi.write.TableWriter;
@@ -22,18 +22,18 @@ public final class TableWriteOperator {
     }
 
     private static Batch writeFiles(TableWrite node, BatchSource input, OperatorContext context) {
-        TaskContext task = context.getTask();
+        MorselContext morsel = context.getMorsel();
         // The writer does not report its use, so it holds a fixed half and the operators below spill by the rest.
-        long memoryLimitBytes = task.getMemoryLimitBytes() / 2;
+        long memoryLimitBytes = morsel.getMemoryLimitBytes() / 2;
         OperatorContext memory = context.createMemoryHolder();
         memory.setUsedBytes(memoryLimitBytes);
-        TableWriter writer = task.getEnvironment()
+        TableWriter writer = morsel.getEnvironment()
                 .getCatalogs()
                 .getWritableCatalog(node.change().catalog())
                 .openWriter(node.change(), memoryLimitBytes);
-        task.getEnvironment().addFailureAction(writer::abort);
+        morsel.getEnvironment().addFailureAction(writer::abort);
         int[] columns = IntStream.range(0, node.columnCount()).toArray();
-        BackgroundIo.Waiter waiter = task.getEnvironment()::awaitStorage;
+        BackgroundIo.Waiter waiter = morsel.getEnvironment()::awaitStorage;
         Sources.drain(input, batch -> {
             BackgroundIo.runWithWaiter(waiter, () -> writer.append(batch.selectColumns(columns)));
             context.yieldIfNeeded();
@@ -41,7 +41,7 @@ public final class TableWriteOperator {
         List<Value.BytesValue> files = BackgroundIo.callWithWaiter(waiter, writer::finish).stream()
                 .map(Value.BytesValue::new)
                 .toList();
-        task.getEnvironment().recordWrittenFiles(writer.getWrittenBytes());
+        morsel.getEnvironment().recordWrittenFiles(writer.getWrittenBytes());
         memory.finish();
         return new Batch(files.size(), Vector.of(SimpleType.VARBINARY, files));
     }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * its operators as {@link TextCode}s where they can (journal/exchange-buckets.md).
  */
 public final class BucketRunner {
-    /** The part of the task's memory for encoded frames. */
+    /** The part of the morsel's memory for encoded frames. */
     private static final double FRAME_MEMORY_FRACTION = 0.4;
 
     /** The operators of a plan, which are opened once for each group. */
@@ -88,7 +88,7 @@ public final class BucketRunner {
                 .sum();
         double fraction = FRAME_MEMORY_FRACTION * (slice.sizeBytes() + 1.0) / totalBytes;
         return new BucketedInput(read, slice, plan.findCodableColumns(read), memory, (long)
-                (fraction * memory.getTask().getMemoryLimitBytes()));
+                (fraction * memory.getMorsel().getMemoryLimitBytes()));
     }
 
     private static Map<Integer, TextCode> selectCodes(Map<SavedColumn, TextCode> codes, int inputId) {

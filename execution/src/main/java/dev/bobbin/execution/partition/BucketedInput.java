@@ -57,7 +57,7 @@ final class BucketedInput implements AutoCloseable {
         buckets = requireNonNull(slice.buckets());
         codeFinder = new TextCodeFinder(codableColumns);
         file = new SpillFile(read.savedTypes(), memory);
-        source = memory.getTask().getEnvironment().openBlocks(read, slice);
+        source = memory.getMorsel().getEnvironment().openBlocks(read, slice);
     }
 
     /** Discards the earlier groups, and reads ahead for {@code group}. */

@@ -2,7 +2,7 @@ package dev.bobbin.execution.partition;
 
 import dev.bobbin.core.vector.Batch;
 
-/** Assigns the output rows of one task to partitions, or to the buckets of a hash output's partitions. */
+/** Assigns the output rows of one morsel to partitions, or to the buckets of a hash output's partitions. */
 public interface Partitioner {
     int getPartitionCount();
 

@@ -88,7 +88,7 @@ public final class WindowRangePartitioner implements Partitioner {
         for (int group = 0, start = 0; group < groupSizes.length; start += groupSizes[group++]) {
             long size = groupSizes[group];
             if (isFrequent.test(groupSizes[group])) {
-                // No range stays unused, since a task waits for the spool even for an empty one.
+                // No range stays unused, since a morsel waits for the spool even for an empty one.
                 assignedRowCount += size;
                 int rangeCount = frequentRowCount == 0
                         ? 0

@@ -1,2 +1,2 @@
-/** Assigns the output rows of a task to the partitions of an exchange. */
+/** Assigns the output rows of a morsel to the partitions of an exchange. */
 package dev.bobbin.execution.partition;

@@ -1,7 +1,7 @@
 package dev.bobbin.execution.shared;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.bobbin.execution.task.TaskContext;
+import dev.bobbin.execution.task.MorselContext;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -14,8 +14,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the pieces of a shared input among the tasks that wait for it. A piece is a pure function of its index, so when
- * the task that runs it fails, stalls or is slowed, another one runs it too, and the first result counts.
+ * Divides the pieces of a shared input among the morsels that wait for it. A piece is a pure function of its index, so when
+ * the morsel that runs it fails, stalls or is slowed, another one runs it too, and the first result counts.
  */
 final class PieceScheduler<T> {
     private static final long POLL_INTERVAL_MILLIS = 25;
@@ -26,7 +26,7 @@ final class PieceScheduler<T> {
 
     /** Computes one piece. */
     interface PieceFunction<T> {
-        /** {@code yieldHook} replaces the task's yield hook. It also throws if another run has finished the piece. */
+        /** {@code yieldHook} replaces the morsel's yield hook. It also throws if another run has finished the piece. */
         T compute(int pieceIndex, Runnable yieldHook);
     }
 
@@ -49,7 +49,7 @@ final class PieceScheduler<T> {
     }
 
     /** Runs pieces on the calling thread until all are finished. */
-    void runUntilFinished(TaskContext task, PieceFunction<T> function) {
+    void runUntilFinished(MorselContext morsel, PieceFunction<T> function) {
         while (true) {
             Run run;
             CompletableFuture<Boolean> nextChange;
@@ -57,11 +57,11 @@ final class PieceScheduler<T> {
                 if (isFinished()) {
                     return;
                 }
-                run = claimPiece(task);
+                run = claimPiece(morsel);
                 nextChange = change;
             }
             if (run == null) {
-                task.getEnvironment()
+                morsel.getEnvironment()
                         .await(nextChange.copy().completeOnTimeout(false, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
             } else {
                 executeRun(run, function);
@@ -83,7 +83,7 @@ final class PieceScheduler<T> {
     }
 
     /** Claims a piece that nobody runs, or else one whose runs are all delayed. */
-    private synchronized @Nullable Run claimPiece(TaskContext task) {
+    private synchronized @Nullable Run claimPiece(MorselContext morsel) {
         BitSet unavailable = (BitSet) finishedPieces.clone();
         runs.forEach(run -> unavailable.set(run.pieceIndex));
         if (unavailable.nextClearBit(0) >= pieceCount) {
@@ -94,7 +94,7 @@ final class PieceScheduler<T> {
         if (pieceIndex >= pieceCount) {
             return null;
         }
-        runs.add(new Run(pieceIndex, task));
+        runs.add(new Run(pieceIndex, morsel));
         return runs.getLast();
     }
 
@@ -127,7 +127,7 @@ final class PieceScheduler<T> {
 
     private static final class Run {
         private final int pieceIndex;
-        private final TaskContext task;
+        private final MorselContext morsel;
         private final long startNanos = System.nanoTime();
         private volatile long lastEventNanos = startNanos;
         private volatile boolean yielding;
@@ -135,22 +135,22 @@ final class PieceScheduler<T> {
         private volatile boolean superseded;
         private boolean abandoned;
 
-        Run(int pieceIndex, TaskContext task) {
+        Run(int pieceIndex, MorselContext morsel) {
             this.pieceIndex = pieceIndex;
-            this.task = task;
+            this.morsel = morsel;
         }
 
         void yieldIfNeeded() {
             long entryNanos = System.nanoTime();
             lastEventNanos = entryNanos;
             yielding = true;
-            task.yieldIfNeeded();
+            morsel.yieldIfNeeded();
             yielding = false;
             lastEventNanos = System.nanoTime();
             pausedNanos.addAndGet(lastEventNanos - entryNanos);
             if (superseded) {
                 abandoned = true;
-                throw new CancellationException("Another task finished piece " + pieceIndex);
+                throw new CancellationException("Another morsel finished piece " + pieceIndex);
             }
         }
 

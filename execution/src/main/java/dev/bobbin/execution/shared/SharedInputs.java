@@ -5,11 +5,11 @@ import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.ValueHasher;
 import dev.bobbin.execution.operator.Sources;
-import dev.bobbin.execution.task.TaskContext;
+import dev.bobbin.execution.task.MorselContext;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.stage.Fragment;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.SharedInput;
-import dev.bobbin.plan.stage.TaskInputs;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -18,7 +18,7 @@ import java.util.function.LongConsumer;
 public final class SharedInputs {
     /** Opens the operators of one piece. */
     public interface PieceOpener {
-        BatchSource open(PlanNode plan, TaskInputs inputs, TaskContext piece, SharedInputs sharedInputs);
+        BatchSource open(PlanNode plan, MorselInputs inputs, MorselContext piece, SharedInputs sharedInputs);
     }
 
     private final Fragment fragment;
@@ -47,11 +47,12 @@ public final class SharedInputs {
         memoryListener.accept(deltaBytes);
     }
 
-    /** Runs one piece on the thread of {@code task}, with a memory limit and a random seed that do not depend on that task. */
-    void readPiece(SharedInput input, int pieceIndex, TaskContext task, Runnable yieldHook, Consumer<Batch> consumer) {
+    /** Runs one piece on the thread of {@code morsel}, with a memory limit and a random seed that do not depend on that morsel. */
+    void readPiece(
+            SharedInput input, int pieceIndex, MorselContext morsel, Runnable yieldHook, Consumer<Batch> consumer) {
         long randomSeed = ValueHasher.combine(ValueHasher.hashLong(input.id()), ~pieceIndex);
-        try (TaskContext piece =
-                new TaskContext(task.getEnvironment(), yieldHook, fragment.taskMemoryBytes(), randomSeed)) {
+        try (MorselContext piece =
+                new MorselContext(morsel.getEnvironment(), yieldHook, fragment.taskMemoryBytes(), randomSeed)) {
             ThreadControl.runWithYieldHook(
                     yieldHook,
                     () -> Sources.drain(

@@ -16,8 +16,8 @@ import dev.bobbin.execution.join.BuildSide;
 import dev.bobbin.execution.join.JoinTable;
 import dev.bobbin.execution.join.SpatialTable;
 import dev.bobbin.execution.join.TableLayout;
+import dev.bobbin.execution.task.MorselContext;
 import dev.bobbin.execution.task.Parallelizer;
-import dev.bobbin.execution.task.TaskContext;
 import dev.bobbin.plan.node.RuntimeFilter;
 import dev.bobbin.plan.stage.SharedInput;
 import dev.bobbin.plan.stage.StageErrorCode;
@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One shared input and what tasks derive from it. Each method computes, or helps to compute, what is missing. */
+/** One shared input and what morsels derive from it. Each method computes, or helps to compute, what is missing. */
 public final class SharedRows {
     /** {@code rows} is empty if only runtime filters read the input. */
     private record Contents(Batch rows, Map<Integer, KeyFilter> filtersByColumn) {}
@@ -71,16 +71,16 @@ public final class SharedRows {
     }
 
     /** Returns all rows in piece order. They stay valid. */
-    public Batch getRows(TaskContext task) {
-        return getContents(task).rows();
+    public Batch getRows(MorselContext morsel) {
+        return getContents(morsel).rows();
     }
 
-    public KeyFilter getFilter(int column, TaskContext task) {
-        return requireNonNull(getContents(task).filtersByColumn().get(column));
+    public KeyFilter getFilter(int column, MorselContext morsel) {
+        return requireNonNull(getContents(morsel).filtersByColumn().get(column));
     }
 
-    public BuildSide getBuildSide(TaskContext task) {
-        Batch rows = getRows(task);
+    public BuildSide getBuildSide(MorselContext morsel) {
+        Batch rows = getRows(morsel);
         return new BuildSide() {
             @Override
             public Batch getRows() {
@@ -89,9 +89,9 @@ public final class SharedRows {
 
             @Override
             public JoinTable getTable(TableLayout layout) {
-                return tables.computeIfAbsent(layout, _ -> new SharedValue<>()).get(task, parallelizer -> {
+                return tables.computeIfAbsent(layout, _ -> new SharedValue<>()).get(morsel, parallelizer -> {
                     JoinTable table = new JoinTable(
-                            rows, layout, input.maxSizeBytes() - usedBytes.get(), task.getSession(), parallelizer);
+                            rows, layout, input.maxSizeBytes() - usedBytes.get(), morsel.getSession(), parallelizer);
                     addMemory(table.getSizeBytes());
                     return table;
                 });
@@ -101,13 +101,13 @@ public final class SharedRows {
             public SpatialTable getSpatialTable(SpatialTable.Layout layout) {
                 return spatialTables
                         .computeIfAbsent(layout, _ -> new SharedValue<>())
-                        .get(task, parallelizer -> {
-                            // A canceled build must leave nothing accounted, since another task repeats it.
+                        .get(morsel, parallelizer -> {
+                            // A canceled build must leave nothing accounted, since another morsel repeats it.
                             AtomicLong tableBytes = new AtomicLong();
                             SpatialTable table = new SpatialTable(
                                     rows,
                                     layout,
-                                    task.getSession(),
+                                    morsel.getSession(),
                                     parallelizer,
                                     bytes -> checkSize(usedBytes.get() + tableBytes.addAndGet(bytes)));
                             addMemory(tableBytes.get());
@@ -117,20 +117,20 @@ public final class SharedRows {
         };
     }
 
-    private Contents getContents(TaskContext task) {
+    private Contents getContents(MorselContext morsel) {
         Contents computed = contents.getIfComputed();
         if (computed != null) {
             return computed;
         }
-        pieces.runUntilFinished(task, (pieceIndex, yieldHook) -> readPiece(pieceIndex, task, yieldHook));
-        Contents result = contents.get(task, this::combinePieces);
+        pieces.runUntilFinished(morsel, (pieceIndex, yieldHook) -> readPiece(pieceIndex, morsel, yieldHook));
+        Contents result = contents.get(morsel, this::combinePieces);
         pieces.discardResults();
         return result;
     }
 
-    private Batch readPiece(int pieceIndex, TaskContext task, Runnable yieldHook) {
+    private Batch readPiece(int pieceIndex, MorselContext morsel, Runnable yieldHook) {
         RowStore rows = new RowStore(types);
-        owner.readPiece(input, pieceIndex, task, yieldHook, batch -> {
+        owner.readPiece(input, pieceIndex, morsel, yieldHook, batch -> {
             if (savedWords != null) {
                 savedWords.get().add(batch);
                 return;
@@ -185,13 +185,13 @@ public final class SharedRows {
         return parts.stream().map(part -> part.getColumn(column)).toList();
     }
 
-    /** Accounts for {@code sizeBytes} more, which may be negative, and fails the task if the input exceeds its limit. */
+    /** Accounts for {@code sizeBytes} more, which may be negative, and fails the morsel if the input exceeds its limit. */
     private void addMemory(long sizeBytes) {
         owner.reportMemory(sizeBytes);
         checkSize(usedBytes.addAndGet(sizeBytes));
     }
 
-    /** An array that exceeds this input's limit is an overflow of the input, and not a failure of the task. */
+    /** An array that exceeds this input's limit is an overflow of the input, and not a failure of the morsel. */
     private <T> T callWithSizeLimit(Supplier<T> allocation) {
         return new ThreadControl(() -> {}, this::checkSize).call(() -> callWithColumnLimit(allocation));
     }

@@ -3,8 +3,8 @@ package dev.bobbin.execution.shared;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.core.thread.ThreadControl;
+import dev.bobbin.execution.task.MorselContext;
 import dev.bobbin.execution.task.Parallelizer;
-import dev.bobbin.execution.task.TaskContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -14,8 +14,8 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A value that the first task to need it computes, while the tasks that wait for it run its units of work. A unit has
- * no yield point, so a helping task is never suspended or cancelled while the others depend on it.
+ * A value that the first morsel to need it computes, while the morsels that wait for it run its units of work. A unit has
+ * no yield point, so a helping morsel is never suspended or cancelled while the others depend on it.
  */
 public final class SharedValue<T> {
     private volatile @Nullable T value;
@@ -35,7 +35,7 @@ public final class SharedValue<T> {
     }
 
     /** Returns the value. If {@code computation} throws, the next caller runs its own. */
-    public T get(TaskContext task, Function<Parallelizer, T> computation) {
+    public T get(MorselContext morsel, Function<Parallelizer, T> computation) {
         while (true) {
             CompletableFuture<Boolean> nextChange;
             UnitGroup currentUnits;
@@ -54,10 +54,10 @@ public final class SharedValue<T> {
             if (currentUnits != null) {
                 currentUnits.runUnclaimedUnits();
             }
-            task.getEnvironment().await(nextChange.copy());
+            morsel.getEnvironment().await(nextChange.copy());
         }
         try {
-            T result = task.getEnvironment().runSharedWork(() -> computation.apply(this::runUnits));
+            T result = morsel.getEnvironment().runSharedWork(() -> computation.apply(this::runUnits));
             value = result;
             return result;
         } finally {

@@ -1,2 +1,2 @@
-/** Inputs that the tasks of a stage compute once for each worker, such as broadcast build sides. */
+/** Inputs that the morsels of a stage compute once for each worker, such as broadcast build sides. */
 package dev.bobbin.execution.shared;

@@ -1,2 +1,2 @@
-/** What a worker provides to a task, and the memory accounting of its operators. */
+/** What a worker provides to a morsel, and the memory accounting of its operators. */
 package dev.bobbin.execution.task;

@@ -98,7 +98,7 @@ abstract sealed class FrameAggregator
     }
 
     final void checkMemory(Accumulator accumulator) {
-        memory.checkFitsInTask("The state of a window aggregate", accumulator.getSizeBytes());
+        memory.checkFitsInMorsel("The state of a window aggregate", accumulator.getSizeBytes());
     }
 
     /** Returns the call's arguments in the chunk rows {@code rows[0..count)}, valid until the next call. */
@@ -109,6 +109,6 @@ abstract sealed class FrameAggregator
     }
 
     final void checkResultMemory(VectorBuilder results) {
-        memory.checkFitsInTask("One batch of window aggregate results", results.getLogicalSizeBytes());
+        memory.checkFitsInMorsel("One batch of window aggregate results", results.getLogicalSizeBytes());
     }
 }

@@ -215,7 +215,7 @@ final class RangeContext {
             WindowFrame frame = call.frame();
             IntPredicate inFrames = selectFrameRanges(frame);
             if (hasOneFrame(frame)) {
-                // All tasks with this frame merge the same states in the same order, so they break ties and round
+                // All morsels with this frame merge the same states in the same order, so they break ties and round
                 // alike.
                 results.put(call, mergeStates(i, inFrames).getResults(0, 1).getValue(0));
             } else if (selectRanges(omitted.and(inFrames)).findAny().isPresent()) {
@@ -234,7 +234,7 @@ final class RangeContext {
                 gaps);
     }
 
-    /** Returns whether all evaluated rows have the same frame, which consists of whole ranges and which other tasks may have too. */
+    /** Returns whether all evaluated rows have the same frame, which consists of whole ranges and which other morsels may have too. */
     private boolean hasOneFrame(WindowFrame frame) {
         return (frame.hasUnboundedStart() && frame.hasUnboundedEnd())
                 || (frame.unit() != WindowFrame.Unit.ROWS

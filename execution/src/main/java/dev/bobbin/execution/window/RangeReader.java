@@ -1,18 +1,18 @@
 package dev.bobbin.execution.window;
 
 import dev.bobbin.core.vector.BatchSource;
-import dev.bobbin.execution.task.TaskEnvironment;
+import dev.bobbin.execution.task.MorselEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import java.util.List;
 
 /**
- * Reads single ranges of a stage. Every task reads a range in the same order, so all of them order rows that tie
+ * Reads single ranges of a stage. Every morsel reads a range in the same order, so all of them order rows that tie
  * equally.
  *
- * @param slice the ranges that the task is responsible for
+ * @param slice the ranges that the morsel is responsible for
  */
-public record RangeReader(ExchangeRead read, ExchangeSlice slice, TaskEnvironment environment) {
+public record RangeReader(ExchangeRead read, ExchangeSlice slice, MorselEnvironment environment) {
     boolean isOwnRange(int range) {
         return range >= slice.partitionStart() && range < slice.partitionEnd();
     }

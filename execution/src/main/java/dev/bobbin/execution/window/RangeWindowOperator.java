@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * Evaluates a window for some ranges of partitions that several tasks share. The ranges that a {@link RangeContext}
+ * Evaluates a window for some ranges of partitions that several morsels share. The ranges that a {@link RangeContext}
  * loads are sorted one by one and form a chunk, on which the ordinary window functions run with a {@link Carry}.
  */
 public final class RangeWindowOperator {
@@ -47,7 +47,7 @@ public final class RangeWindowOperator {
         });
     }
 
-    /** Divides the task's ranges of {@code partition} into runs whose ranges all tie, or split no peer group. */
+    /** Divides the morsel's ranges of {@code partition} into runs whose ranges all tie, or split no peer group. */
     private static List<RangeContext> listRuns(Window node, DividedPartition partition, RangeReader ranges) {
         int[] indexes = IntStream.range(0, countNeededRanges(node, partition))
                 .filter(index -> ranges.isOwnRange(partition.getSummary(index).range()))

@@ -22,7 +22,7 @@ record ValueIds(int[] ids, int idCount) {
                 types.stream().map(type -> Vector.of(type, List.of(Value.NULL))).toArray(Vector[]::new);
         values.getOrAddIds(new Batch(1, nulls), batchIds);
         long idBytes = (long) Integer.BYTES * chunk.getRowCount();
-        memory.checkFitsInTask(MEMORY_SUBJECT, idBytes);
+        memory.checkFitsInMorsel(MEMORY_SUBJECT, idBytes);
         int[] ids = new int[chunk.getRowCount()];
         for (int row = 0; row < ids.length; ) {
             memory.yieldIfNeeded();
@@ -30,7 +30,7 @@ record ValueIds(int[] ids, int idCount) {
             values.getOrAddIds(rows.selectColumns(Ints.toArray(columns)), batchIds);
             System.arraycopy(batchIds, 0, ids, row, rows.rowCount());
             row += rows.rowCount();
-            memory.checkFitsInTask(MEMORY_SUBJECT, idBytes + values.getSizeBytes());
+            memory.checkFitsInMorsel(MEMORY_SUBJECT, idBytes + values.getSizeBytes());
         }
         return new ValueIds(ids, values.getGroupCount());
     }

@@ -1,2 +1,2 @@
-/** Window functions, including partitions that are divided among tasks. */
+/** Window functions, including partitions that are divided among morsels. */
 package dev.bobbin.execution.window;

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Groups by {@code keys}, and returns them followed by one column for each call. With no keys it returns exactly one row.
  *
- * @param estimatedRowCount the expected number of groups over all tasks
+ * @param estimatedRowCount the expected number of groups over all morsels
  * @param partitionHint fewer keys to partition the exchange by, so that the operators above need no exchange of their own
- * @param scatteredGroups present if a task is expected to see each group about once, so that a partial step would only widen the rows
+ * @param scatteredGroups present if a morsel is expected to see each group about once, so that a partial step would only widen the rows
  */
 public record Aggregate(
         PlanNode input,

@@ -4,7 +4,7 @@ import dev.bobbin.core.type.Type;
 import java.util.List;
 
 /**
- * Reads the task's slices for {@code inputId} from the saved output of a stage.
+ * Reads the morsel's slices for {@code inputId} from the saved output of a stage.
  *
  * @param savedTypes the types of all columns that the stage wrote
  * @param outputColumns indexes into {@code savedTypes}

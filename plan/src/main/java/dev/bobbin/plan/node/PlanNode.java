@@ -8,7 +8,7 @@ import java.util.List;
  * A physical operator. Columns are referred to by their index in the input. Nodes are values: equal subtrees produce
  * equal rows.
  *
- * <p>The planner produces a tree without exchanges, which is correct if one task runs it over all splits. Adaptive
+ * <p>The planner produces a tree without exchanges, which is correct if one morsel runs it over all splits. Adaptive
  * planning cuts that tree into fragments, and adds {@link ExchangeRead}, {@link SharedRead}, {@link RuntimeFilter},
  * partial steps and input IDs.
  */

@@ -4,8 +4,8 @@ import dev.bobbin.core.type.Type;
 import java.util.List;
 
 /**
- * Evaluates {@code window} for the task's ranges of a {@code StageOutput.WindowRanges} stage, which the window's input
- * reads. The task also reads the other ranges that its frames reach, and takes counts and aggregate states from
+ * Evaluates {@code window} for the morsel's ranges of a {@code StageOutput.WindowRanges} stage, which the window's input
+ * reads. The morsel also reads the other ranges that its frames reach, and takes counts and aggregate states from
  * {@code summaries} for the remaining ones.
  *
  * @param summaries the {@link RangeSummaries} of all ranges; a {@link SharedRead} in a fragment

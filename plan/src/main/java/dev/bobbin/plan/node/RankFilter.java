@@ -4,7 +4,7 @@ import dev.bobbin.core.type.Type;
 import java.util.List;
 
 /**
- * May drop the rows whose rank among the task's rows exceeds the rank limit of {@code window}, whose input it reads. Their
+ * May drop the rows whose rank among the morsel's rows exceeds the rank limit of {@code window}, whose input it reads. Their
  * rank among all rows is no smaller. Which of them it drops depends on the data alone.
  */
 public record RankFilter(Window window) implements UnaryNode {

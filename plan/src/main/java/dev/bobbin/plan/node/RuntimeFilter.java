@@ -12,7 +12,7 @@ import java.util.List;
  * them it drops depends on the data alone. Directly above a scan, it also prunes splits and row groups, and precedes decoding.
  *
  * @param comparison the same for all filters of one shared column
- * @param optional whether a task may stop applying the filter; if not, all rows with equal keys pass or are dropped
+ * @param optional whether a morsel may stop applying the filter; if not, all rows with equal keys pass or are dropped
  * @param bloomWordCount if positive, the shared input has the {@link BloomFilterWords} of the values instead of the values
  * @param inverted whether the node instead returns exactly the rows that a filter that is not optional drops
  */

@@ -6,7 +6,7 @@ import dev.bobbin.plan.expression.Expression;
 import java.util.List;
 
 /**
- * Reads the task's splits for {@code inputId} and keeps the rows for which {@code filter} is true.
+ * Reads the morsel's splits for {@code inputId} and keeps the rows for which {@code filter} is true.
  *
  * @param inputId 0 in the planner's output, and unique in a fragment
  * @param columns the columns that the filter or the output needs

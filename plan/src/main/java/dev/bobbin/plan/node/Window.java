@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rankLimit if present, the only call is row_number, rank or dense_rank, and rows whose value exceeds it are dropped
  * @param hotPartitions the partitions that the table sample shows to be large; only stage planning reads them
- * @param scattered whether a task before the exchange is expected to see about one row of each partition
+ * @param scattered whether a morsel before the exchange is expected to see about one row of each partition
  */
 public record Window(
         PlanNode input,

@@ -4,13 +4,13 @@ import dev.bobbin.plan.node.PlanNode;
 import java.util.List;
 
 /**
- * The plan, the output and the limits that all tasks of a stage share.
+ * The plan, the output and the limits that all morsels of a stage share.
  *
  * @param sharedInputs indexed by their IDs
- * @param taskMemoryBytes the operator memory of one task. Operators spill by this figure alone, so that every attempt
+ * @param taskMemoryBytes the operator memory of one morsel. Operators spill by this figure alone, so that every attempt
  *     spills at the same rows and returns the same order.
  * @param estimatedSharedBytes the memory that a worker reserves for the shared inputs
- * @param maxArrayBytes the largest array that a task may allocate. Expressions slice their batches by this figure, so that
+ * @param maxArrayBytes the largest array that a morsel may allocate. Expressions slice their batches by this figure, so that
  *     every attempt evaluates the same slices, whatever the memory of its worker.
  */
 public record Fragment(

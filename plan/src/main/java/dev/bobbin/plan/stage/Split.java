@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A part of a table that one thread reads.
  *
- * @param sizeBytes the stored size, by which splits are packed into tasks
+ * @param sizeBytes the stored size, by which splits are packed into morsels
  * @param readSizeBytes the part of {@code sizeBytes} that a scan of its columns reads, which decides its priority
  * @param rowCount the exact or estimated number of rows before filters
  * @param payload what the catalog needs to read the part and to detect that it changed; small, and free of secrets

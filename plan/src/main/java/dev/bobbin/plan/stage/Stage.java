@@ -12,7 +12,7 @@ import java.util.List;
 public record Stage(
         int id,
         Fragment fragment,
-        List<TaskInputs> tasks,
+        List<MorselInputs> morsels,
         List<Integer> inputStageIds,
         long estimatedOutputBytes,
         long maxTaskInputBytes) {}

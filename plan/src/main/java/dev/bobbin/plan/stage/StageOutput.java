@@ -5,7 +5,7 @@ import dev.bobbin.plan.node.SortKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** How a stage's tasks divide their rows among the partitions of their spool objects. Each partition keeps
+/** How a stage's morsels divide their rows among the partitions of their spool objects. Each partition keeps
  * row order, except that a hash partition keeps only that of rows with equal keys. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface StageOutput {
@@ -27,7 +27,7 @@ public sealed interface StageOutput {
      *
      * @param bucketBits the further hash bits that divide a partition into buckets. Each frame has the rows of one bucket.
      * @param spreadNulls whether rows with a null key, which match nothing in a join, go to the buckets in turn
-     * @param sampleRowCount if positive, the size of each task's evenly spaced sample, which is in one further partition
+     * @param sampleRowCount if positive, the size of each morsel's evenly spaced sample, which is in one further partition
      */
     record Hash(List<Integer> keys, int partitionBits, int bucketBits, boolean spreadNulls, int sampleRowCount)
             implements StageOutput {
@@ -97,7 +97,7 @@ public sealed interface StageOutput {
 
     /**
      * The query's result: one partition for each page, a compressed JSON array of rows in the Trino client encoding. The result is
-     * the pages of task 0, then those of task 1, and so on. A task with no rows has no partitions.
+     * the pages of morsel 0, then those of morsel 1, and so on. A morsel with no rows has no partitions.
      */
     record Result() implements StageOutput {}
 }

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 
 /**
  * Compares the forms that the splits of a query have read, each of which is in the right order on its own. Ordinary text in any split
- * resolves a conflict, so the caller compares them only when all tasks of a step have finished.
+ * resolves a conflict, so the caller compares them only when all morsels of a step have finished.
  */
 public final class TextNotations {
     private TextNotations() {}

@@ -1,2 +1,2 @@
-/** Stages and task descriptors: what the coordinator logs and a worker runs. */
+/** Stages and morsel descriptors: what the coordinator logs and a worker runs. */
 package dev.bobbin.plan.stage;

@@ -14,8 +14,8 @@ record AggregateDistributor(Distributor distributor, StepBuilder step) {
     Distribution distribute(Aggregate aggregate, List<PushedFilter> filters) {
         List<Integer> keys = aggregate.keys();
         return distributor.distributeInput(aggregate, PushedFilter.mapThrough(aggregate, filters), input -> {
-            if (input.isSingleTask() || step.getCosts().fitsOneTask(estimateOutput(aggregate, input))) {
-                return applyAggregate(aggregate, step.toSingleTask(input));
+            if (input.isSingleMorsel() || step.getCosts().fitsOneMorsel(estimateOutput(aggregate, input))) {
+                return applyAggregate(aggregate, step.toSingleMorsel(input));
             }
             boolean divisible = aggregate.step() == Aggregate.Step.SINGLE
                     && aggregate.calls().stream().allMatch(AggregateCall::isMergeable);
@@ -33,7 +33,7 @@ record AggregateDistributor(Distributor distributor, StepBuilder step) {
             }
             Aggregate partial = new Aggregate(
                     input.root(), Aggregate.Step.PARTIAL, keys, aggregate.calls(), aggregate.estimatedRowCount());
-            // Each task may find every group.
+            // Each morsel may find every group.
             Estimate estimate = input.estimate()
                     .withRowCount(Math.min(
                             input.estimate().rowCount(),
@@ -54,10 +54,10 @@ record AggregateDistributor(Distributor distributor, StepBuilder step) {
         });
     }
 
-    /** Without a partial step, all rows of the most frequent partition key go to one task. */
+    /** Without a partial step, all rows of the most frequent partition key go to one morsel. */
     private boolean shouldExchangeRows(Aggregate aggregate, Pipeline input) {
         Aggregate.ScatteredGroups groups = aggregate.scatteredGroups();
-        if (groups == null || !(input.source() instanceof TaskSource.Splits)) {
+        if (groups == null || !(input.source() instanceof MorselSource.Splits)) {
             return false;
         }
         double topRowFraction = findBalancedHint(aggregate)

@@ -80,14 +80,14 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
     /** A row of long values is the work of several rows, however well they compress. */
     static final double DECODED_BYTES_PER_WORK = 256;
 
-    /** The least work for which a task is worth its fixed cost in the log and the spool. */
-    static final double MIN_TASK_WORK = 100_000;
+    /** The least work for which a morsel is worth its fixed cost in the log and the spool. */
+    static final double MIN_MORSEL_WORK = 100_000;
 
     /** The work that one thread does in the time that a stage boundary takes. */
     private static final double BOUNDARY_WORK = 250_000;
 
-    /** A task's splits travel in one message, and those of a system table contain its rows. */
-    static final double MAX_TASK_PAYLOAD_BYTES = 8 << 20;
+    /** A morsel's splits travel in one message, and those of a system table contain its rows. */
+    static final double MAX_MORSEL_PAYLOAD_BYTES = 8 << 20;
 
     /** The group width up to which creating a group costs no more work than its input row. */
     private static final double NARROW_GROUP_BYTES = 24;
@@ -128,14 +128,14 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
         return splits.stream().mapToLong(split -> split.payload().length).sum();
     }
 
-    /** Raises the work of a scan whose splits are too large for one task, so that it never {@link #fitsOneTask}. */
+    /** Raises the work of a scan whose splits are too large for one morsel, so that it never {@link #fitsOneMorsel}. */
     static Estimate addPayloadWork(Estimate scan, List<Split> splits) {
-        double taskCount = sumPayloadBytes(splits) / MAX_TASK_PAYLOAD_BYTES;
-        return taskCount > 1 ? scan.withWork(Math.max(scan.work(), taskCount * BOUNDARY_WORK)) : scan;
+        double morselCount = sumPayloadBytes(splits) / MAX_MORSEL_PAYLOAD_BYTES;
+        return morselCount > 1 ? scan.withWork(Math.max(scan.work(), morselCount * BOUNDARY_WORK)) : scan;
     }
 
-    /** Returns whether one task finishes the work sooner than many tasks and a further stage. */
-    boolean fitsOneTask(Estimate estimate) {
+    /** Returns whether one morsel finishes the work sooner than many morsels and a further stage. */
+    boolean fitsOneMorsel(Estimate estimate) {
         return Math.max(estimate.work(), estimate.getSize().getSizeBytes() / DECODED_BYTES_PER_WORK) <= BOUNDARY_WORK
                 && !exceedsTaskInputSize(estimate.work());
     }
@@ -271,7 +271,7 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
 
     /** Returns the cheaper way to filter {@code scan} by {@code keys}, unless it costs more than an exchange of the dropped rows. */
     FilterMethod chooseFilterMethod(PushedFilter.Keys keys, Estimate scan) {
-        if (scan.maxRowCount() <= MIN_TASK_WORK || keys.size().rowCount() >= scan.maxRowCount()) {
+        if (scan.maxRowCount() <= MIN_MORSEL_WORK || keys.size().rowCount() >= scan.maxRowCount()) {
             return FilterMethod.NONE;
         }
         double buildCost = Costs.getKeyFilterCost(keys.size());

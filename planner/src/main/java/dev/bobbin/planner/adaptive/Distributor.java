@@ -92,8 +92,8 @@ final class Distributor {
         Distribution distribution = distributeNode(node, List.of());
         if (distribution instanceof Pipeline pipeline) {
             boolean readsStages = PlanTrees.streamReadStageIds(node).findAny().isPresent();
-            if (step.getCosts().fitsOneTask(pipeline.estimate()) && !readsStages && Reproducibility.canCopy(node)) {
-                return step.toSingleTask(pipeline);
+            if (step.getCosts().fitsOneMorsel(pipeline.estimate()) && !readsStages && Reproducibility.canCopy(node)) {
+                return step.toSingleMorsel(pipeline);
             }
             distribution = new Deferred(addRepeatedStage(node, pipeline));
         }
@@ -136,7 +136,7 @@ final class Distributor {
             case Values values ->
                 new Pipeline(
                         values,
-                        new TaskSource.OneTask(TaskPlanner.NO_INPUTS),
+                        new MorselSource.OneMorsel(MorselPlanner.NO_INPUTS),
                         Partitioning.NONE,
                         Estimate.ofRows(values.rows().size(), RowSize.of(values.getOutputTypes())));
             case Filter filter ->
@@ -184,13 +184,13 @@ final class Distributor {
         StageSummary summary = step.getSizes().getSummary(stageId);
         double rowCount = (double) step.getSizes().getRowCount(stageId);
         double savedRowBytes = (double) step.getSizes().getSizeBytes(stageId) / Math.max(1, rowCount);
-        TaskSource source = step.getSizes().getPartitionCount(stageId) == 1
-                ? new TaskSource.Producers(inputId, stageId)
-                : new TaskSource.Partitions(List.of(new TaskSource.PartitionedInput(inputId, stageId, true)));
+        MorselSource source = step.getSizes().getPartitionCount(stageId) == 1
+                ? new MorselSource.Producers(inputId, stageId)
+                : new MorselSource.Partitions(List.of(new MorselSource.PartitionedInput(inputId, stageId, true)));
         Optional<PartitionRange> range = step.findPartitionRange(read);
         if (range.isPresent()) {
-            source = new TaskSource.SomePartitions(inputId, stageId, range.get());
-            rowCount = (double) step.getTaskPlanner().readAll(source).estimatedSizeBytes() / savedRowBytes;
+            source = new MorselSource.SomePartitions(inputId, stageId, range.get());
+            rowCount = (double) step.getMorselPlanner().readAll(source).estimatedSizeBytes() / savedRowBytes;
         }
         RowSize rowSize = step.getSizes().getRowSize(read);
         // The size of a range is only an estimate, so the bound is the whole stage.
@@ -224,7 +224,7 @@ final class Distributor {
                 source,
                 partitioning,
                 estimate);
-        return summary.gathered() ? step.toSingleTask(pipeline) : pipeline;
+        return summary.gathered() ? step.toSingleMorsel(pipeline) : pipeline;
     }
 
     private Distribution distributeProject(Project project, List<PushedFilter> filters) {

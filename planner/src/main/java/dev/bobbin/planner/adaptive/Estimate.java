@@ -4,7 +4,7 @@ import dev.bobbin.plan.node.UnaryNode;
 import dev.bobbin.planner.cost.Costs;
 
 /**
- * The expected size and cost of a pipeline, over all of its tasks.
+ * The expected size and cost of a pipeline, over all of its morsels.
  *
  * @param maxRowCount an upper bound of {@code rowCount}
  * @param work the rows that the pipeline reads and generates, and additional work for wide groups

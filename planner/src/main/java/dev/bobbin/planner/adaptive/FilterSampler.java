@@ -5,8 +5,8 @@ import dev.bobbin.plan.node.Limit;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.node.Union;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.Split;
-import dev.bobbin.plan.stage.TaskInputs;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,18 +15,18 @@ record FilterSampler(StepBuilder step, TableScan scan) {
     private static final int SPLIT_COUNT = 8;
     private static final int ROWS_PER_SPLIT = 4096;
 
-    /** Returns a pipeline of one task that reads {@code column} of the sample. */
+    /** Returns a pipeline of one morsel that reads {@code column} of the sample. */
     Pipeline readColumn(int column) {
         List<PlanNode> reads = new ArrayList<>();
-        List<TaskInputs> inputs = new ArrayList<>();
+        List<MorselInputs> inputs = new ArrayList<>();
         for (Split split : listSplits()) {
             int inputId = step.allocateInputId();
             reads.add(new Limit(PlanTrees.selectColumn(scan.withInputId(inputId), column), 0, ROWS_PER_SPLIT));
-            inputs.add(step.getTaskPlanner().readAll(new TaskSource.Splits(inputId, List.of(split))));
+            inputs.add(step.getMorselPlanner().readAll(new MorselSource.Splits(inputId, List.of(split))));
         }
         return new Pipeline(
                 new Union(reads),
-                new TaskSource.OneTask(TaskPlanner.merge(inputs)),
+                new MorselSource.OneMorsel(MorselPlanner.merge(inputs)),
                 Partitioning.NONE,
                 Estimate.ofRows(countRows(), step.getRowSize(scan).selectColumns(List.of(column))));
     }

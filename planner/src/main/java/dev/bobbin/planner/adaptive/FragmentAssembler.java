@@ -5,10 +5,10 @@ import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.RuntimeFilter;
 import dev.bobbin.plan.node.SharedRead;
 import dev.bobbin.plan.stage.Fragment;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.SharedInput;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.plan.stage.TaskInputs;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -25,11 +25,11 @@ final class FragmentAssembler {
     /** A column of a shared input is one array. */
     private static final long MAX_SHARED_INPUT_BYTES = 7L << 28;
 
-    /** Packed rows take about 3.5 times their saved size, and one operator gets about half of a task's memory. */
+    /** Packed rows take about 3.5 times their saved size, and one operator gets about half of a morsel's memory. */
     private static final int MEMORY_BYTES_PER_SAVED_BYTE = 7;
 
     private final List<Pipeline> sharedPipelines;
-    private final TaskPlanner taskPlanner;
+    private final MorselPlanner morselPlanner;
     private final PlanningLimits limits;
     private final ValueCodes valueCodes;
     private final StageSizes sizes;
@@ -38,16 +38,17 @@ final class FragmentAssembler {
     private final List<SharedInput> sharedInputs = new ArrayList<>();
     private final List<Double> estimatedSizesBytes = new ArrayList<>();
 
-    FragmentAssembler(List<Pipeline> sharedPipelines, TaskPlanner taskPlanner, QueryInputs inputs, StageSizes sizes) {
+    FragmentAssembler(
+            List<Pipeline> sharedPipelines, MorselPlanner morselPlanner, QueryInputs inputs, StageSizes sizes) {
         this.sharedPipelines = sharedPipelines;
-        this.taskPlanner = taskPlanner;
+        this.morselPlanner = morselPlanner;
         this.limits = inputs.limits();
         this.valueCodes = inputs.valueCodes();
         this.sizes = sizes;
     }
 
     Fragment assemble(
-            Pipeline pipeline, Map<Integer, String> codedColumns, StageOutput output, List<TaskInputs> tasks) {
+            Pipeline pipeline, Map<Integer, String> codedColumns, StageOutput output, List<MorselInputs> morsels) {
         PlanNode root = pipeline.root();
         findFullReads(root);
         PlanNode renumbered = valueCodes.recode(renumberSharedInputs(root), codedColumns::get);
@@ -58,16 +59,16 @@ final class FragmentAssembler {
                 renumbered,
                 divideSharedMemory(),
                 renumberedOutput,
-                chooseTaskMemoryBytes(tasks),
+                chooseTaskMemoryBytes(morsels),
                 (long) pipeline.estimate().sharedBytes(),
                 Math.max(limits.taskMemoryBytes(), limits.sharedMemoryBytes()));
     }
 
     /** More memory avoids a spill, but a worker then runs no further attempt while one waits for the spool. */
-    private long chooseTaskMemoryBytes(List<TaskInputs> tasks) {
-        boolean maySpill = tasks.stream()
-                .anyMatch(task -> !task.slices().isEmpty()
-                        && task.estimatedSizeBytes() > limits.taskMemoryBytes() / MEMORY_BYTES_PER_SAVED_BYTE);
+    private long chooseTaskMemoryBytes(List<MorselInputs> morsels) {
+        boolean maySpill = morsels.stream()
+                .anyMatch(morsel -> !morsel.slices().isEmpty()
+                        && morsel.estimatedSizeBytes() > limits.taskMemoryBytes() / MEMORY_BYTES_PER_SAVED_BYTE);
         return limits.taskMemoryBytes() * (maySpill ? PlanningLimits.MAX_TASK_MEMORY_FACTOR : 1);
     }
 
@@ -135,7 +136,7 @@ final class FragmentAssembler {
         sharedInputs.add(new SharedInput(
                 id,
                 plan,
-                taskPlanner.planTasks(pipeline, Math.ceilDiv(limits.width(), limits.workerCount())),
+                morselPlanner.planMorsels(pipeline, Math.ceilDiv(limits.width(), limits.workerCount())),
                 MAX_SHARED_INPUT_BYTES));
         Estimate rows = pipeline.estimate();
         estimatedSizesBytes.add(Math.max(

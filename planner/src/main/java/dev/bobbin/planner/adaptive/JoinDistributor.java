@@ -111,7 +111,7 @@ record JoinDistributor(Distributor distributor, StepBuilder step, Join join) {
         if (!(right instanceof Pipeline build)) {
             boolean partitionsProbeNow = !filtered
                     && left instanceof Pipeline probe
-                    && !step.getCosts().fitsOneTask(probe.estimate())
+                    && !step.getCosts().fitsOneMorsel(probe.estimate())
                     && step.getCosts().isCertainPartitioning(buildRows, probe.estimate())
                     && !partitioned.canProbeWaitForBuild(probe, ((Deferred) right).remainingNode());
             return deferJoin(
@@ -151,8 +151,8 @@ record JoinDistributor(Distributor distributor, StepBuilder step, Join join) {
                         && partitioned.hasKeys())) {
             return partitioned.distribute(probe, build);
         }
-        if (fitsOneTask(probe, build)) {
-            return new JoinPipelines(join, probe, build).runInOneTask(step.getTaskPlanner());
+        if (fitsOneMorsel(probe, build)) {
+            return new JoinPipelines(join, probe, build).runInOneMorsel(step.getMorselPlanner());
         }
         return deferJoin(join.left(), addBuildStage(probe.estimate(), build));
     }
@@ -191,7 +191,7 @@ record JoinDistributor(Distributor distributor, StepBuilder step, Join join) {
 
     private boolean shouldSwapSides() {
         if (join.keys().isEmpty() && join.type() != JoinType.INNER && join.type() != JoinType.FULL) {
-            // Without keys, only the left side can be divided among tasks.
+            // Without keys, only the left side can be divided among morsels.
             return !join.type().canReplicateRight();
         }
         return !join.type().hasMark()
@@ -208,7 +208,7 @@ record JoinDistributor(Distributor distributor, StepBuilder step, Join join) {
     /** Such a build side is computed again for each worker, for each stage that it filters, and for a partitioned join. */
     private boolean canComputeOnEachWorker(Pipeline build) {
         Estimate rows = build.estimate();
-        boolean isBroadcastTable = build.source() instanceof TaskSource.Splits
+        boolean isBroadcastTable = build.source() instanceof MorselSource.Splits
                 && step.getCosts().shouldScanOnEachWorker(rows)
                 && isBroadcastCheaper(getEstimator().estimateRows(join.left()), rows.withRowCount(rows.maxRowCount()));
         return (isBroadcastTable || step.getCosts().shouldComputeOnEachWorker(rows))
@@ -236,13 +236,13 @@ record JoinDistributor(Distributor distributor, StepBuilder step, Join join) {
             }
             return pipelines.broadcast(sharedInputId);
         }
-        if (fitsOneTask(probe, build) || (!hasKeys && !join.type().canReplicateRight())) {
-            return pipelines.runInOneTask(step.getTaskPlanner());
+        if (fitsOneMorsel(probe, build) || (!hasKeys && !join.type().canReplicateRight())) {
+            return pipelines.runInOneMorsel(step.getMorselPlanner());
         }
         return hasKeys ? getPartitionedJoin().distribute(probe, build) : distributeAsGrid(probe, build);
     }
 
-    /** Several tasks read the same rows of an input, so it must be saved or return the same rows each time. */
+    /** Several morsels read the same rows of an input, so it must be saved or return the same rows each time. */
     private Distribution distributeAsGrid(Pipeline probe, Pipeline build) {
         if (!(join.right() instanceof ExchangeRead)) {
             return deferJoin(join.left(), step.addStage(build, new StageOutput.Single()));
@@ -252,13 +252,13 @@ record JoinDistributor(Distributor distributor, StepBuilder step, Join join) {
                 .runAsGrid(join.type() == JoinType.INNER && Reproducibility.canCopy(join.left()));
     }
 
-    /** Returns whether a probe side that one task would read is multiplied into enough work for many. */
+    /** Returns whether a probe side that one morsel would read is multiplied into enough work for many. */
     private boolean isExpansionOnFewThreads(Pipeline probe, JoinPipelines pipelines) {
-        boolean oneTask = probe.isSingleTask()
-                || (probe.source() instanceof TaskSource.Splits source
+        boolean oneMorsel = probe.isSingleMorsel()
+                || (probe.source() instanceof MorselSource.Splits source
                         && source.splits().size() == 1);
         int width = step.getCosts().limits().width();
-        return oneTask
+        return oneMorsel
                 && !join.left().getOutputTypes().isEmpty()
                 && probe.estimate().rowCount() > width
                 && step.getCosts()
@@ -266,10 +266,10 @@ record JoinDistributor(Distributor distributor, StepBuilder step, Join join) {
                                 pipelines.estimate(0).work() - probe.estimate().work());
     }
 
-    private boolean fitsOneTask(Pipeline probe, Pipeline build) {
+    private boolean fitsOneMorsel(Pipeline probe, Pipeline build) {
         return step.getCosts().settings().joinDistribution() != JoinDistribution.PARTITIONED
                 && step.getCosts()
-                        .fitsOneTask(new JoinPipelines(join, probe, build)
+                        .fitsOneMorsel(new JoinPipelines(join, probe, build)
                                 .estimate(build.estimate().work()));
     }
 
@@ -287,11 +287,11 @@ record JoinDistributor(Distributor distributor, StepBuilder step, Join join) {
 
     private boolean isBroadcastPreferred(Pipeline probe, Pipeline build) {
         if (!canBroadcast(probe.estimate(), build.estimate())) {
-            return fitsOneTask(probe, build);
+            return fitsOneMorsel(probe, build);
         }
         if (getPartitionedJoin().isReady(probe, build)) {
             return step.getCosts().settings().joinDistribution() != JoinDistribution.PARTITIONED
-                    && step.getCosts().fitsOneTask(build.estimate());
+                    && step.getCosts().fitsOneMorsel(build.estimate());
         }
         // A probe side that is partitioned already needs no exchange either way.
         return isBroadcastCheaper(

@@ -17,7 +17,7 @@ record JoinPipelines(Join join, Pipeline left, Pipeline right) {
     /** A search in an R-tree or in sorted rows, with its exact tests, takes about as long as this many probes of a hash table. */
     private static final double SEARCH_WORK_PER_ROW = 10;
 
-    /** Every task probes a hash table of the whole right input, which is the shared input {@code sharedInputId}. */
+    /** Every morsel probes a hash table of the whole right input, which is the shared input {@code sharedInputId}. */
     Pipeline broadcast(int sharedInputId) {
         Join node = join.withInputs(
                 List.of(left.root(), new SharedRead(sharedInputId, right.root().getOutputTypes())));
@@ -29,10 +29,10 @@ record JoinPipelines(Join join, Pipeline left, Pipeline right) {
                 estimate);
     }
 
-    /** One task reads both inputs in full. */
-    Pipeline runInOneTask(TaskPlanner taskPlanner) {
-        TaskSource source = new TaskSource.OneTask(
-                TaskPlanner.merge(List.of(taskPlanner.readAll(left.source()), taskPlanner.readAll(right.source()))));
+    /** One morsel reads both inputs in full. */
+    Pipeline runInOneMorsel(MorselPlanner morselPlanner) {
+        MorselSource source = new MorselSource.OneMorsel(MorselPlanner.merge(
+                List.of(morselPlanner.readAll(left.source()), morselPlanner.readAll(right.source()))));
         return new Pipeline(
                 join.withInputs(List.of(left.root(), right.root())),
                 source,
@@ -40,20 +40,20 @@ record JoinPipelines(Join join, Pipeline left, Pipeline right) {
                 estimate(right.estimate().work()));
     }
 
-    /** Each task joins a part of the left input with the right input, or with a part of it if {@code splitsRight}. */
+    /** Each morsel joins a part of the left input with the right input, or with a part of it if {@code splitsRight}. */
     Pipeline runAsGrid(boolean splitsRight) {
         return new Pipeline(
                 join.withInputs(List.of(left.root(), right.root())),
-                new TaskSource.Grid(left, right, splitsRight),
+                new MorselSource.Grid(left, right, splitsRight),
                 Partitioning.NONE,
                 estimate(right.estimate().work()));
     }
 
-    /** Each task joins one range of partitions. Both inputs must be partitioned on {@code keys}, in order. */
+    /** Each morsel joins one range of partitions. Both inputs must be partitioned on {@code keys}, in order. */
     Pipeline runByPartition(List<JoinKey> keys) {
         JoinType type = join.type();
         boolean canReplicateLeft = canReplicateLeft(type);
-        TaskSource source = mergeSources(canReplicateLeft);
+        MorselSource source = mergeSources(canReplicateLeft);
         List<BitSet> keyColumns = new ArrayList<>();
         for (int i = 0; i < keys.size(); i++) {
             BitSet columns = new BitSet();
@@ -79,18 +79,19 @@ record JoinPipelines(Join join, Pipeline left, Pipeline right) {
         return type == JoinType.INNER || type == JoinType.RIGHT || !type.hasLeftColumns();
     }
 
-    private TaskSource mergeSources(boolean canReplicateLeft) {
-        if (left.source() instanceof TaskSource.Buckets first && right.source() instanceof TaskSource.Buckets second) {
-            return new TaskSource.Buckets(Stream.concat(first.scans().stream(), second.scans().stream())
+    private MorselSource mergeSources(boolean canReplicateLeft) {
+        if (left.source() instanceof MorselSource.Buckets first
+                && right.source() instanceof MorselSource.Buckets second) {
+            return new MorselSource.Buckets(Stream.concat(first.scans().stream(), second.scans().stream())
                     .toList());
         }
-        // Splitting a partition of one side makes several tasks compute that partition of the other side.
-        return new TaskSource.Partitions(Stream.of(
+        // Splitting a partition of one side makes several morsels compute that partition of the other side.
+        return new MorselSource.Partitions(Stream.of(
                         join.type().canReplicateRight() && Reproducibility.canCopy(right.root())
                                 ? left
                                 : left.keepPartitionsWhole(),
                         canReplicateLeft && Reproducibility.canCopy(left.root()) ? right : right.keepPartitionsWhole())
-                .flatMap(side -> ((TaskSource.Partitions) side.source()).inputs().stream())
+                .flatMap(side -> ((MorselSource.Partitions) side.source()).inputs().stream())
                 .toList());
     }
 

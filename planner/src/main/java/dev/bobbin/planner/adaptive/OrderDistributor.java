@@ -28,7 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** Distributes sorts and limits. The rows of a sorted pipeline are in order if its tasks are read in index order. */
+/** Distributes sorts and limits. The rows of a sorted pipeline are in order if its morsels are read in index order. */
 record OrderDistributor(Distributor distributor, StepBuilder step) {
     private static final long MAX_SINGLE_SCAN_ROW_COUNT = 100_000;
     /** The factor by which each round of a limited scan reads more splits than the one before. */
@@ -37,8 +37,8 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
     Distribution distributeSort(Sort sort) {
         return distributor.distributeInput(sort, List.of(), input -> {
             Long limit = sort.limit();
-            if (input.isSingleTask() || step.getCosts().fitsOneTask(input.estimate())) {
-                return step.toSingleTask(input)
+            if (input.isSingleMorsel() || step.getCosts().fitsOneMorsel(input.estimate())) {
+                return step.toSingleMorsel(input)
                         .withRoot(
                                 sort.withInput(input.root()),
                                 limit == null
@@ -48,38 +48,38 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
             if (limit == null) {
                 return distributeFullSort(sort, input);
             }
-            return fitsOneTask((double) limit)
+            return fitsOneMorsel((double) limit)
                     ? distributeSmallTopN(sort, limit, input)
                     : distributeLargeTopN(sort, limit, input);
         });
     }
 
-    private boolean fitsOneTask(double rowCount) {
-        return step.getCosts().fitsOneTask(Estimate.ofRows(rowCount, RowSize.of(List.of())));
+    private boolean fitsOneMorsel(double rowCount) {
+        return step.getCosts().fitsOneMorsel(Estimate.ofRows(rowCount, RowSize.of(List.of())));
     }
 
-    /** Each task keeps its best rows. If those are too many for the last task, a step between them merges some tasks' rows each. */
+    /** Each morsel keeps its best rows. If those are too many for the last morsel, a step between them merges some morsels' rows each. */
     private Distribution distributeSmallTopN(Sort sort, long limit, Pipeline input) {
         int width = step.getCosts().limits().width();
         Sort partial = sort.withInput(input.root());
-        if (!(sort.input() instanceof ExchangeRead && input.source() instanceof TaskSource.Producers)) {
+        if (!(sort.input() instanceof ExchangeRead && input.source() instanceof MorselSource.Producers)) {
             Pipeline best = input.withRoot(partial, input.estimate().limit((double) limit * width));
             return new Deferred(sort.withInput(step.addStage(best, new StageOutput.Single())));
         }
-        // With this many tasks, each of them reads as many rows as the last one.
+        // With this many morsels, each of them reads as many rows as the last one.
         double rowCount = input.estimate().rowCount();
-        int taskCount = Math.clamp(Math.round(Math.sqrt(rowCount / Math.max(1, limit))), 1, width);
-        if (fitsOneTask(rowCount - rowCount / taskCount - (double) limit * taskCount)) {
-            return step.toSingleTask(input).withRoot(partial, input.estimate().limit((double) limit));
+        int morselCount = Math.clamp(Math.round(Math.sqrt(rowCount / Math.max(1, limit))), 1, width);
+        if (fitsOneMorsel(rowCount - rowCount / morselCount - (double) limit * morselCount)) {
+            return step.toSingleMorsel(input).withRoot(partial, input.estimate().limit((double) limit));
         }
-        TaskSource tasks = new TaskSource.Assigned(
-                step.getTaskPlanner().readAll(input.source()),
-                step.getTaskPlanner().planEqualTasks(input, taskCount));
-        return new Deferred(sort.withInput(step.addGatheredStage(
-                new Pipeline(partial, tasks, Partitioning.NONE, input.estimate().limit((double) limit * taskCount)))));
+        MorselSource morsels = new MorselSource.Assigned(
+                step.getMorselPlanner().readAll(input.source()),
+                step.getMorselPlanner().planEqualMorsels(input, morselCount));
+        return new Deferred(sort.withInput(step.addGatheredStage(new Pipeline(
+                partial, morsels, Partitioning.NONE, input.estimate().limit((double) limit * morselCount)))));
     }
 
-    /** A limited {@code row_number} returns its rows in order, from as many tasks as have ranges within the limit. */
+    /** A limited {@code row_number} returns its rows in order, from as many morsels as have ranges within the limit. */
     private Deferred distributeLargeTopN(Sort sort, long limit, Pipeline input) {
         Window window = numberRows(sort, limit);
         return new Deferred(
@@ -102,7 +102,7 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
         return new Project(numbered, List.copyOf(Expressions.referenceAll(types.subList(0, types.size() - 1))));
     }
 
-    /** Skips a large offset in the tasks that sort the ranges. */
+    /** Skips a large offset in the morsels that sort the ranges. */
     private Distribution distributeOffset(Sort sort, long offset, long endRow) {
         Window window = numberRows(sort, Math.min(endRow, Objects.requireNonNullElse(sort.limit(), Long.MAX_VALUE)));
         Expression rowNumber = Expressions.referenceAll(window.getOutputTypes()).getLast();
@@ -131,7 +131,7 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
      */
     Distribution distributeLimit(Limit limit) {
         long neededRowCount = LongMath.saturatedAdd(limit.offset(), limit.count());
-        if (limit.input() instanceof Sort sort && limit.offset() > 0 && !fitsOneTask((double) neededRowCount)) {
+        if (limit.input() instanceof Sort sort && limit.offset() > 0 && !fitsOneMorsel((double) neededRowCount)) {
             return distributeOffset(sort, limit.offset(), neededRowCount);
         }
         List<PlanNode> rounds = getSavedRounds(limit.input());
@@ -149,8 +149,8 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
         if (!(distribution instanceof Pipeline input)) {
             return new Deferred(limit.withInput(appendRounds(rounds, Deferred.getRemainingNode(unread, distribution))));
         }
-        if (input.isSingleTask()
-                || step.getCosts().fitsOneTask(input.estimate())
+        if (input.isSingleMorsel()
+                || step.getCosts().fitsOneMorsel(input.estimate())
                 || isUnfilteredScan(input, neededRowCount)) {
             return rounds.isEmpty()
                     ? applyLimit(limit, input)
@@ -165,12 +165,12 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
                 Integer.MAX_VALUE,
                 Math.pow(ROUND_GROWTH, rounds.size()) * step.getCosts().limits().width());
         if (limit.count() < Long.MAX_VALUE
-                && input.source() instanceof TaskSource.Splits source
+                && input.source() instanceof MorselSource.Splits source
                 && splitCount < source.splits().size()) {
             List<Split> splits = source.splits().subList(0, splitCount);
             ExchangeRead round = step.addGatheredStage(new Pipeline(
                     limited.root(),
-                    new TaskSource.Splits(source.inputId(), splits),
+                    new MorselSource.Splits(source.inputId(), splits),
                     Partitioning.NONE,
                     limited.estimate()));
             return new Deferred(limit.withInput(appendRounds(rounds, round, skipSplits(unread, source, splitCount))));
@@ -178,22 +178,22 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
         return new Deferred(limit.withInput(appendRounds(rounds, step.addGatheredStage(limited))));
     }
 
-    /** Returns whether one task reaches the limit within its first batches, however large the table is. */
+    /** Returns whether one morsel reaches the limit within its first batches, however large the table is. */
     private boolean isUnfilteredScan(Pipeline input, long neededRowCount) {
         return PlanTrees.streamNodes(input.root())
                         .allMatch(node -> node instanceof Project
                                 || (node instanceof TableScan scan
                                         && scan.filter().equals(Expression.TRUE)))
                 && neededRowCount <= MAX_SINGLE_SCAN_ROW_COUNT
-                && input.source() instanceof TaskSource.Splits source
+                && input.source() instanceof MorselSource.Splits source
                 && source.splits().size() <= step.getCosts().limits().width() * ROUND_GROWTH;
     }
 
     /** Many remaining rows are saved, so that the operators above can divide them again. */
     private Distribution applyLimit(Limit limit, Pipeline input) {
-        Pipeline limited = step.toSingleTask(input)
+        Pipeline limited = step.toSingleMorsel(input)
                 .withRoot(limit.withInput(input.root()), input.estimate().limit((double) limit.count()));
-        return fitsOneTask(limited.estimate().rowCount())
+        return fitsOneMorsel(limited.estimate().rowCount())
                         || limited.root().getOutputTypes().isEmpty()
                 ? limited
                 : new Deferred(step.addStage(limited, new StageOutput.Single()));
@@ -219,7 +219,7 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
     }
 
     /** Omits splits from the scan that drives a pipeline, which is its leftmost leaf outside the empty branches of unions. */
-    private PlanNode skipSplits(PlanNode node, TaskSource.Splits source, int splitCount) {
+    private PlanNode skipSplits(PlanNode node, MorselSource.Splits source, int splitCount) {
         if (node instanceof TableScan scan) {
             verify(
                     step.getSplits(scan).equals(source.splits()),

@@ -46,8 +46,8 @@ record PartitionedJoin(StepBuilder step, Join join) {
             return Optional.empty();
         }
         JoinPipelines inputs = new JoinPipelines(join, probe.keepPartitionsWhole(), build.keepPartitionsWhole());
-        return inputs.left().source() instanceof TaskSource.Buckets left
-                        && inputs.right().source() instanceof TaskSource.Buckets right
+        return inputs.left().source() instanceof MorselSource.Buckets left
+                        && inputs.right().source() instanceof MorselSource.Buckets right
                         && left.getBucketCount() == right.getBucketCount()
                 ? Optional.of(inputs.runByPartition(List.of(key)))
                 : Optional.empty();
@@ -66,7 +66,7 @@ record PartitionedJoin(StepBuilder step, Join join) {
             return new JoinPipelines(join, probe, build).runByPartition(keys);
         }
         if (!probeReady && !buildReady && isScan(probe) && !isScan(build)) {
-            // Stages start in the order of their IDs, so the small tasks of the scan run while the last large ones
+            // Stages start in the order of their IDs, so the small morsels of the scan run while the last large ones
             // finish.
             ExchangeRead savedBuild = addBuildStage(probe.estimate(), build, keys);
             return new Deferred(join.withInputs(List.of(addProbeStage(probe, build.estimate(), keys), savedBuild)));
@@ -76,14 +76,14 @@ record PartitionedJoin(StepBuilder step, Join join) {
                 buildReady ? join.right() : addBuildStage(probe.estimate(), build, keys))));
     }
 
-    /** Returns whether {@code other} has a hot partition, whose tasks could not each compute their rows of {@code input}. */
+    /** Returns whether {@code other} has a hot partition, whose morsels could not each compute their rows of {@code input}. */
     private boolean mustSaveForHotPartition(Pipeline input, Pipeline other) {
         return !Reproducibility.canCopy(input.root())
                 && step.canSplitHotPartition(other, CostModel.MAX_COMPUTED_PARTITION_SHARES);
     }
 
     private static boolean isScan(Pipeline input) {
-        return input.source() instanceof TaskSource.Splits;
+        return input.source() instanceof MorselSource.Splits;
     }
 
     /** Returns whether {@code probe} is a scan that can run in a later step, in which {@code remainingBuild} is repartitioned. */

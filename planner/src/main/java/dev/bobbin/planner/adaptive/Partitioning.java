@@ -7,10 +7,10 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * The columns by which a pipeline's rows are divided among its tasks.
+ * The columns by which a pipeline's rows are divided among its morsels.
  *
  * @param keys for each hash key in order, the output columns that equal it; empty if the rows are in no known partitions
- * @param hashed whether the tasks read all partitions of hash exchanges, so that another input can be partitioned alike
+ * @param hashed whether the morsels read all partitions of hash exchanges, so that another input can be partitioned alike
  * @param nullsSpread whether rows with a null key may be in any partition
  */
 record Partitioning(List<BitSet> keys, boolean hashed, boolean nullsSpread) {

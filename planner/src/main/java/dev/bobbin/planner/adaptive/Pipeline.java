@@ -4,14 +4,14 @@ import dev.bobbin.plan.node.PlanNode;
 import java.util.List;
 
 /**
- * A subtree that tasks can run now, with no further exchange.
+ * A subtree that morsels can run now, with no further exchange.
  *
- * @param source how the leaves of {@code root} are divided among tasks
+ * @param source how the leaves of {@code root} are divided among morsels
  */
-record Pipeline(PlanNode root, TaskSource source, Partitioning partitioning, Estimate estimate)
+record Pipeline(PlanNode root, MorselSource source, Partitioning partitioning, Estimate estimate)
         implements Distribution {
-    boolean isSingleTask() {
-        return source instanceof TaskSource.OneTask;
+    boolean isSingleMorsel() {
+        return source instanceof MorselSource.OneMorsel;
     }
 
     /** Returns this pipeline with {@code newRoot}, which keeps the columns of its input, on top. */
@@ -19,12 +19,12 @@ record Pipeline(PlanNode root, TaskSource source, Partitioning partitioning, Est
         return new Pipeline(newRoot, source, partitioning, newEstimate);
     }
 
-    /** Returns this pipeline for an operator that needs all rows of a partition in one task. */
+    /** Returns this pipeline for an operator that needs all rows of a partition in one morsel. */
     Pipeline keepPartitionsWhole() {
-        if (source instanceof TaskSource.Splits bucketed) {
-            return new Pipeline(root, new TaskSource.Buckets(List.of(bucketed)), partitioning, estimate);
+        if (source instanceof MorselSource.Splits bucketed) {
+            return new Pipeline(root, new MorselSource.Buckets(List.of(bucketed)), partitioning, estimate);
         }
-        return source instanceof TaskSource.Partitions partitions
+        return source instanceof MorselSource.Partitions partitions
                 ? new Pipeline(root, partitions.keepWhole(), partitioning, estimate)
                 : this;
     }

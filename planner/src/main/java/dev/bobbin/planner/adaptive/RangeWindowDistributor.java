@@ -24,16 +24,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides large window partitions among tasks, in three steps: their saved rows are partitioned into ranges by the
- * quantiles of a sample, each range is summarized, and each task evaluates some ranges with all summaries.
+ * Divides large window partitions among morsels, in three steps: their saved rows are partitioned into ranges by the
+ * quantiles of a sample, each range is summarized, and each morsel evaluates some ranges with all summaries.
  */
 record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
     private static final int RANGES_PER_HASH_PARTITION = 4;
 
-    /** A rank filter leaves few rows, and a task waits for the spool even for an empty range. */
+    /** A rank filter leaves few rows, and a morsel waits for the spool even for an empty range. */
     private static final int RANK_LIMITED_RANGE_COUNT = 4;
 
-    /** A task waits for the spool once for each range, so ranges get more tasks than their rows alone would. */
+    /** A morsel waits for the spool once for each range, so ranges get more morsels than their rows alone would. */
     private static final double RANGE_WORK_PER_ROW = 2;
 
     /** The table sample is too small to balance the ranges of more threads. */
@@ -236,9 +236,9 @@ record RangeWindowDistributor(Distributor distributor, StepBuilder step) {
         Estimate output = WindowDistributor.estimateOutput(node.window(), ranges.estimate());
         Pipeline evaluated = new Pipeline(
                 node.withInputs(List.of(ranges.root(), summaries)), ranges.source(), Partitioning.NONE, output);
-        boolean usesFewTasks =
+        boolean usesFewMorsels =
                 output.rowCount() < MIN_EVALUATED_FRACTION * ranges.estimate().rowCount();
-        return usesFewTasks && !step.getCosts().fitsOneTask(output.withWork(output.rowCount()))
+        return usesFewMorsels && !step.getCosts().fitsOneMorsel(output.withWork(output.rowCount()))
                 ? new Deferred(step.addStage(evaluated, new StageOutput.Single()))
                 : evaluated;
     }

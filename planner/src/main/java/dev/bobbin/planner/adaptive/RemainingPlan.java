@@ -34,7 +34,7 @@ public record RemainingPlan(
         return new RemainingPlan(root, scans, partitionRanges, allStages, newOverflowCount);
     }
 
-    /** The partitions {@code [start, end)} of a stage. If {@code divisible}, tasks may each read a part of a partition. */
+    /** The partitions {@code [start, end)} of a stage. If {@code divisible}, morsels may each read a part of a partition. */
     public record PartitionRange(int start, int end, boolean divisible) {}
 
     /** The splits of {@code QueryInputs.splitLists().get(listIndex)}, from {@code firstSplit} on. {@code filtered} is whether the scan's filter is expected to remove enough rows to matter. */
@@ -43,7 +43,7 @@ public record RemainingPlan(
     /**
      * The properties of a stage that later steps need.
      *
-     * @param gathered whether one task must read all of the output
+     * @param gathered whether one morsel must read all of the output
      * @param filtered whether a predicate removed rows, so that the output's keys may make a useful runtime filter
      * @param codedColumns see {@link ValueCodes#chooseCodedColumns}
      * @param savedFilter a Bloom filter of this stage's only hash key

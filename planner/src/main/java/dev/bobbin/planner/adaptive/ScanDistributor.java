@@ -28,7 +28,7 @@ record ScanDistributor(StepBuilder step) {
                 Estimate.ofRows(rowCount, step.getRowSize(scan)).withRowCount(scan.estimatedRowCount()), splits);
         Pipeline pipeline = new Pipeline(
                 scan.withInputId(inputId),
-                new TaskSource.Splits(inputId, splits),
+                new MorselSource.Splits(inputId, splits),
                 new TableBuckets(step).getPartitioning(scan),
                 step.isFiltered(scan) ? rows.filter(1) : rows);
         boolean mustWait = false;
@@ -145,11 +145,12 @@ record ScanDistributor(StepBuilder step) {
         // All words cost the same, so one piece for each thread suffices, and further ones would only add requests.
         PlanningLimits limits = step.getCosts().limits();
         Estimate words = Estimate.ofRows(saved.wordCount(), RowSize.of(BloomFilterWords.OUTPUT_TYPES))
-                .withWork(Math.min(saved.wordCount(), CostModel.MIN_TASK_WORK * limits.width() / limits.workerCount()));
+                .withWork(
+                        Math.min(saved.wordCount(), CostModel.MIN_MORSEL_WORK * limits.width() / limits.workerCount()));
         int inputId = step.allocateInputId();
         int sharedInputId = step.share(new Pipeline(
                 new ExchangeRead(inputId, saved.stageId(), BloomFilterWords.OUTPUT_TYPES, List.of(0, 1)),
-                new TaskSource.Producers(inputId, saved.stageId()),
+                new MorselSource.Producers(inputId, saved.stageId()),
                 Partitioning.NONE,
                 words));
         return input.withRoot(

@@ -25,19 +25,19 @@ final class SliceDivider {
     }
 
     List<ExchangeSlice> divideEqually(ExchangeSlice slice, int partCount) {
-        return divideSlice(slice, new TaskWaves(partCount, 1));
+        return divideSlice(slice, new MorselWaves(partCount, 1));
     }
 
-    /** Returns at least one part of {@code slice}, which has whole partitions, and at most one for each task of {@code waves}. */
-    List<ExchangeSlice> divideSlice(ExchangeSlice slice, TaskWaves waves) {
-        List<TaskWaves.Range> ranges = waves.assignUnits(createUnits(slice.sizeBytes(), waves.getTaskCount()));
+    /** Returns at least one part of {@code slice}, which has whole partitions, and at most one for each morsel of {@code waves}. */
+    List<ExchangeSlice> divideSlice(ExchangeSlice slice, MorselWaves waves) {
+        List<MorselWaves.Range> ranges = waves.assignUnits(createUnits(slice.sizeBytes(), waves.getMorselCount()));
         if (ranges.size() == 1) {
             return List.of(slice);
         }
         List<ExchangeSlice> parts = new ArrayList<>();
         int partition = slice.partitionStart();
         long offset = 0;
-        for (TaskWaves.Range range : ranges) {
+        for (MorselWaves.Range range : ranges) {
             for (; offset == getSizeBytes(slice, partition); partition++) {
                 offset = 0;
             }

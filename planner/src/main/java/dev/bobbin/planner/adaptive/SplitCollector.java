@@ -22,7 +22,7 @@ import java.util.Map;
 final class SplitCollector {
     private static final long ALL_ROWS = Long.MAX_VALUE;
 
-    /** The heap of a split besides its payload, with its entries in the lists and sets that assign it to a task. */
+    /** The heap of a split besides its payload, with its entries in the lists and sets that assign it to a morsel. */
     private static final long SPLIT_OVERHEAD_BYTES = 160;
 
     /** Equal scans share their splits, so this is the most that any of them needs. */

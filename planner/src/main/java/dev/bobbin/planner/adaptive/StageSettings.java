@@ -6,8 +6,8 @@ import dev.bobbin.core.session.SessionProperties;
 /**
  * The session properties that shape stages.
  *
- * @param maxTaskInputBytes the input size above which a task is divided, as far as its splits or partitions allow
- * @param hasExplicitTaskSize whether the session sets that size. If not, the tasks of a very large stage may exceed it.
+ * @param maxTaskInputBytes the input size above which a morsel is divided, as far as its splits or partitions allow
+ * @param hasExplicitTaskSize whether the session sets that size. If not, the morsels of a very large stage may exceed it.
  * @param hashPartitionCount the least number of partitions of a hash exchange, or 0 to derive it from estimates
  */
 public record StageSettings(

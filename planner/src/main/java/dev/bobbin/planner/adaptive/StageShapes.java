@@ -33,17 +33,17 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
     private static final int MIN_FILE_LIMIT = 512;
 
     /** Returns the budget of a stage whose output has {@code partitionCount} partitions. */
-    TaskBudget getTaskBudget(Estimate output, int partitionCount, int threadCount) {
+    MorselBudget getMorselBudget(Estimate output, int partitionCount, int threadCount) {
         double frameCount = Math.min(partitionCount, output.rowCount() / threadCount);
-        return new TaskBudget(
+        return new MorselBudget(
                 threadCount,
                 Math.max(MAX_MORSEL_COUNT, MIN_WAVE_LIMIT * threadCount),
                 SET_UP_WORK + frameCount * FRAME_WORK);
     }
 
     /** Returns the budget of a stage in which each morsel writes files of its own. */
-    TaskBudget getWriterBudget() {
-        return new TaskBudget(
+    MorselBudget getWriterBudget() {
+        return new MorselBudget(
                 limits.width(),
                 settings.hasExplicitTaskSize()
                         ? MAX_MORSEL_COUNT
@@ -55,16 +55,16 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
      * Returns the morsels for {@code work}, of which one may get at most {@code maxFraction}. With n morsels, a thread spends n times their fixed work,
      * and idles for half of one at the stage's end. The sum is lowest if n is the square root of its work divided by twice the fixed work.
      */
-    static TaskWaves planWaves(double work, TaskBudget budget, double maxFraction) {
+    static MorselWaves planWaves(double work, MorselBudget budget, double maxFraction) {
         double minCount = Math.max(1 / maxFraction, work / MAX_MORSEL_WORK);
         int waveSize = Math.clamp(
-                (long) Math.ceil(Math.max(Math.floor(work / CostModel.MIN_TASK_WORK), minCount)),
+                (long) Math.ceil(Math.max(Math.floor(work / CostModel.MIN_MORSEL_WORK), minCount)),
                 1,
                 budget.threadCount());
         double waveCount =
                 Math.max(Math.ceil(minCount / waveSize), Math.sqrt(work / waveSize / (2 * budget.fixedWork())));
-        return new TaskWaves(
-                waveSize, Math.clamp(Math.round(waveCount), 1, Math.max(1, budget.maxTaskCount() / waveSize)));
+        return new MorselWaves(
+                waveSize, Math.clamp(Math.round(waveCount), 1, Math.max(1, budget.maxMorselCount() / waveSize)));
     }
 
     /** Returns the saved bytes that one morsel can hold in memory after decoding them. */

@@ -12,11 +12,11 @@ import dev.bobbin.plan.node.SortKey;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.Fragment;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.SharedInput;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.Stage;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.planner.adaptive.RemainingPlan.PartitionRange;
 import dev.bobbin.planner.adaptive.RemainingPlan.ScanRange;
 import dev.bobbin.planner.adaptive.RemainingPlan.StageSummary;
@@ -39,7 +39,7 @@ final class StepBuilder {
     private static final int MAX_STAGE_COUNT = 2000;
     private static final int SAMPLE_ROWS_PER_PARTITION = 400;
     private static final int MAX_SAMPLE_ROW_COUNT = 100_000;
-    private static final int MIN_TASK_SAMPLE_ROW_COUNT = 20;
+    private static final int MIN_MORSEL_SAMPLE_ROW_COUNT = 20;
 
     /** The part of the shared memory for a sample, which holds whole rows. */
     private static final double SAMPLE_MEMORY_FRACTION = 1.0 / 16;
@@ -50,7 +50,7 @@ final class StepBuilder {
     private final StageShapes shapes;
     private final PartitionCounts partitionCounts;
     private final StageSizes sizes;
-    private final TaskPlanner taskPlanner;
+    private final MorselPlanner morselPlanner;
     private final List<ScanRange> scans;
     private final List<StageSummary> summaries;
     private final List<Stage> stages = new ArrayList<>();
@@ -68,7 +68,7 @@ final class StepBuilder {
         sizes = new StageSizes(plan.stages(), savedStages);
         shapes = new StageShapes(inputs.limits(), inputs.settings());
         partitionCounts = new PartitionCounts(inputs.limits(), inputs.settings());
-        taskPlanner = new TaskPlanner(shapes, sizes);
+        morselPlanner = new MorselPlanner(shapes, sizes);
         scans = new ArrayList<>(plan.scans());
         partitionRanges = new ArrayList<>(plan.partitionRanges());
         summaries = new ArrayList<>(plan.stages());
@@ -84,16 +84,17 @@ final class StepBuilder {
 
     /** Returns the partitions of the pipeline's inputs that exceed the shares of {@code maxShareCount} threads. */
     List<Integer> findHotPartitions(Pipeline pipeline, double maxShareCount) {
-        return pipeline.source() instanceof TaskSource.Partitions partitions && !costs.fitsOneTask(pipeline.estimate())
-                ? new PartitionTaskPlanner(partitions.inputs(), sizes, inputs.limits())
+        return pipeline.source() instanceof MorselSource.Partitions partitions
+                        && !costs.fitsOneMorsel(pipeline.estimate())
+                ? new PartitionMorselPlanner(partitions.inputs(), sizes, inputs.limits())
                         .findHotPartitions(pipeline.estimate().work(), maxShareCount, costs)
                 : List.of();
     }
 
-    /** Returns whether a partition of {@code input} exceeds the shares of {@code maxShareCount} threads, and no operator needs it in one task. */
+    /** Returns whether a partition of {@code input} exceeds the shares of {@code maxShareCount} threads, and no operator needs it in one morsel. */
     boolean canSplitHotPartition(Pipeline input, double maxShareCount) {
-        return input.source() instanceof TaskSource.Partitions partitions
-                && partitions.inputs().stream().anyMatch(TaskSource.PartitionedInput::divisible)
+        return input.source() instanceof MorselSource.Partitions partitions
+                && partitions.inputs().stream().anyMatch(MorselSource.PartitionedInput::divisible)
                 && !findHotPartitions(input, maxShareCount).isEmpty();
     }
 
@@ -105,8 +106,8 @@ final class StepBuilder {
         return sizes;
     }
 
-    TaskPlanner getTaskPlanner() {
-        return taskPlanner;
+    MorselPlanner getMorselPlanner() {
+        return morselPlanner;
     }
 
     /** Describes a stage of this step or an earlier one. */
@@ -170,15 +171,15 @@ final class StepBuilder {
         return sharedPipelines.size() - 1;
     }
 
-    Pipeline toSingleTask(Pipeline pipeline) {
+    Pipeline toSingleMorsel(Pipeline pipeline) {
         return new Pipeline(
                 pipeline.root(),
-                new TaskSource.OneTask(taskPlanner.readAll(pipeline.source())),
+                new MorselSource.OneMorsel(morselPlanner.readAll(pipeline.source())),
                 Partitioning.NONE,
                 pipeline.estimate());
     }
 
-    /** Adds a stage whose output later steps may divide among tasks, and returns its read for the remaining plan. */
+    /** Adds a stage whose output later steps may divide among morsels, and returns its read for the remaining plan. */
     ExchangeRead addStage(Pipeline pipeline, StageOutput output) {
         return addStage(pipeline, output.getPartitionCount(), _ -> output, false);
     }
@@ -204,7 +205,7 @@ final class StepBuilder {
                 keys,
                 demand,
                 spreadNulls,
-                taskCount -> sampled ? getTaskSampleRowCount(pipeline, taskCount) : 0);
+                morselCount -> sampled ? getMorselSampleRowCount(pipeline, morselCount) : 0);
         PlanNode subtree = subtrees.get(pipeline);
         return subtree == null
                 ? addition.get()
@@ -217,18 +218,18 @@ final class StepBuilder {
             List<Integer> keys,
             HashDemand demand,
             boolean spreadNulls,
-            IntUnaryOperator sampleSizeByTaskCount) {
+            IntUnaryOperator sampleSizeByMorselCount) {
         return addStage(
                 pipeline,
                 1 << partitionCounts.getRequiredBits(demand),
-                taskCount -> {
-                    int sampleRowCount = sampleSizeByTaskCount.applyAsInt(taskCount);
+                morselCount -> {
+                    int sampleRowCount = sampleSizeByMorselCount.applyAsInt(morselCount);
                     // The consumer of a sampled stage finds its frequent keys by the sizes of its partitions, so those
                     // follow the threads.
                     int partitionBits = sampleRowCount > 0
                             ? partitionCounts.getPartitionBits(pipeline.estimate())
                             : partitionCounts.getPartitionBits(demand);
-                    int hashBits = partitionCounts.getHashBits(demand, pipeline.estimate(), taskCount);
+                    int hashBits = partitionCounts.getHashBits(demand, pipeline.estimate(), morselCount);
                     return new StageOutput.Hash(
                             keys, partitionBits, hashBits - partitionBits, spreadNulls, sampleRowCount);
                 },
@@ -242,7 +243,10 @@ final class StepBuilder {
 
     ExchangeRead addSampledStage(Pipeline pipeline) {
         return addStage(
-                pipeline, 1, taskCount -> new StageOutput.Sampled(getTaskSampleRowCount(pipeline, taskCount)), false);
+                pipeline,
+                1,
+                morselCount -> new StageOutput.Sampled(getMorselSampleRowCount(pipeline, morselCount)),
+                false);
     }
 
     /** Adds a stage that keeps the rows of equal {@code keys} together, and also saves a sample. */
@@ -250,11 +254,12 @@ final class StepBuilder {
         return getOrAddHashStage(pipeline, keys, HashDemand.ofRows(pipeline.estimate()), false, true);
     }
 
-    private int getTaskSampleRowCount(Pipeline pipeline, int taskCount) {
+    private int getMorselSampleRowCount(Pipeline pipeline, int morselCount) {
         int maxRowCount = Math.min(
                 MAX_SAMPLE_ROW_COUNT, getMaxSampleRowCount(pipeline.estimate().rowSize()));
         int sampleRowCount = SAMPLE_ROWS_PER_PARTITION << partitionCounts.getPartitionBits(pipeline.estimate());
-        return Math.clamp(maxRowCount / taskCount, 1, Math.max(MIN_TASK_SAMPLE_ROW_COUNT, sampleRowCount / taskCount));
+        return Math.clamp(
+                maxRowCount / morselCount, 1, Math.max(MIN_MORSEL_SAMPLE_ROW_COUNT, sampleRowCount / morselCount));
     }
 
     private int getMaxSampleRowCount(RowSize rowSize) {
@@ -268,8 +273,8 @@ final class StepBuilder {
         int partition = sizes.getPartitionCount(stageId);
         return share(new Pipeline(
                 new ExchangeRead(inputId, stageId, sampled.savedTypes(), sampled.outputColumns()),
-                new TaskSource.OneTask(
-                        new TaskInputs(Map.of(), Map.of(inputId, ExchangeSlice.ofPartition(partition)), 0)),
+                new MorselSource.OneMorsel(
+                        new MorselInputs(Map.of(), Map.of(inputId, ExchangeSlice.ofPartition(partition)), 0)),
                 Partitioning.NONE,
                 Estimate.ofRows(
                         Math.min(MAX_SAMPLE_ROW_COUNT, getMaxSampleRowCount(sizes.getRowSize(sampled))),
@@ -284,21 +289,21 @@ final class StepBuilder {
                         keys, 1 << partitionCounts.getPartitionBits(rows.estimate()), shareSample(sampled)));
     }
 
-    /** Adds a stage whose output one task reads, in task order. */
+    /** Adds a stage whose output one morsel reads, in morsel order. */
     ExchangeRead addGatheredStage(Pipeline pipeline) {
         return addStage(pipeline, 1, _ -> new StageOutput.Single(), true);
     }
 
     private ExchangeRead addStage(
-            Pipeline pipeline, int partitionCount, IntFunction<StageOutput> outputByTaskCount, boolean gathered) {
-        List<TaskInputs> tasks = taskPlanner.planTasks(
+            Pipeline pipeline, int partitionCount, IntFunction<StageOutput> outputByMorselCount, boolean gathered) {
+        List<MorselInputs> morsels = morselPlanner.planMorsels(
                 pipeline,
-                shapes.getTaskBudget(
+                shapes.getMorselBudget(
                         pipeline.estimate(), partitionCount, inputs.limits().width()));
-        StageOutput output = outputByTaskCount.apply(tasks.size());
+        StageOutput output = outputByMorselCount.apply(morsels.size());
         Map<Integer, String> codedColumns = inputs.valueCodes().chooseCodedColumns(pipeline, output, sizes);
-        Fragment fragment = new FragmentAssembler(sharedPipelines, taskPlanner, inputs, sizes)
-                .assemble(pipeline, codedColumns, output, tasks);
+        Fragment fragment = new FragmentAssembler(sharedPipelines, morselPlanner, inputs, sizes)
+                .assemble(pipeline, codedColumns, output, morsels);
         List<Integer> inputStageIds = Stream.concat(
                         Stream.of(fragment.root()),
                         fragment.sharedInputs().stream().map(SharedInput::plan))
@@ -316,13 +321,13 @@ final class StepBuilder {
         stages.add(new Stage(
                 stageId,
                 fragment,
-                tasks,
+                morsels,
                 inputStageIds,
                 outputBytes,
                 inputs.settings().hasExplicitTaskSize() ? inputs.settings().maxTaskInputBytes() : Long.MAX_VALUE));
         summaries.add(new StageSummary(
                 output,
-                tasks.size(),
+                morsels.size(),
                 gathered,
                 pipeline.estimate().filtered(),
                 pipeline.estimate().rowSize(),

@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /** Finds the scans whose table's buckets can replace an exchange: all splits are bucketed alike, and no bucket is too large. */
 record TableBuckets(StepBuilder step) {
-    /** An exchange costs more than a task with this many threads' shares of the rows. */
+    /** An exchange costs more than a morsel with this many threads' shares of the rows. */
     private static final double MAX_BUCKET_SHARES = 2.5;
 
     Partitioning getPartitioning(TableScan scan) {
@@ -74,7 +74,7 @@ record TableBuckets(StepBuilder step) {
                                 && bucket.count() == first.count())) {
             return Optional.empty();
         }
-        LongSummaryStatistics rowCounts = TaskSource.Buckets.groupSplits(splits).values().stream()
+        LongSummaryStatistics rowCounts = MorselSource.Buckets.groupSplits(splits).values().stream()
                 .mapToLong(bucket -> bucket.stream().mapToLong(Split::rowCount).sum())
                 .summaryStatistics();
         return rowCounts.getMax()

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Distributes a union as one pipeline, each of whose tasks reads for one branch. */
+/** Distributes a union as one pipeline, each of whose morsels reads for one branch. */
 record UnionDistributor(Distributor distributor, StepBuilder step, Union union) {
     Distribution distribute(List<PushedFilter> filters) {
         // Only some branches might apply a filter, so an operator that needs whole keys would see a part of a key's
@@ -33,8 +33,8 @@ record UnionDistributor(Distributor distributor, StepBuilder step, Union union) 
                 .toList();
         if (inputs.stream().anyMatch(Deferred.class::isInstance)) {
             // A branch that will have to be saved is saved now, so that it needs no step of its own.
-            boolean needsManyTasks = !step.getCosts().fitsOneTask(new SubtreeEstimator(step).estimateRows(union));
-            return saveBranches(inputs, branch -> needsManyTasks && mayReturnRowsWithoutInput(branch));
+            boolean needsManyMorsels = !step.getCosts().fitsOneMorsel(new SubtreeEstimator(step).estimateRows(union));
+            return saveBranches(inputs, branch -> needsManyMorsels && mayReturnRowsWithoutInput(branch));
         }
         List<Pipeline> branches = inputs.stream().map(Pipeline.class::cast).toList();
         Estimate estimate = branches.stream()
@@ -43,7 +43,7 @@ record UnionDistributor(Distributor distributor, StepBuilder step, Union union) 
                 .orElseThrow();
         Pipeline pipeline = new Pipeline(
                 new Union(branches.stream().map(Pipeline::root).toList()),
-                new TaskSource.Branches(branches),
+                new MorselSource.Branches(branches),
                 readsDisjointPartitions(branches) ? branches.getFirst().partitioning() : Partitioning.NONE,
                 estimate);
         boolean fitsMemory = step.getCosts().fitsSharedMemory(estimate.sharedBytes());
@@ -51,9 +51,9 @@ record UnionDistributor(Distributor distributor, StepBuilder step, Union union) 
             return pipeline;
         }
         if (fitsMemory
-                && (branches.stream().allMatch(Pipeline::isSingleTask)
-                        || step.getCosts().fitsOneTask(estimate))) {
-            return step.toSingleTask(pipeline);
+                && (branches.stream().allMatch(Pipeline::isSingleMorsel)
+                        || step.getCosts().fitsOneMorsel(estimate))) {
+            return step.toSingleMorsel(pipeline);
         }
         return saveBranches(
                 inputs,
@@ -74,9 +74,10 @@ record UnionDistributor(Distributor distributor, StepBuilder step, Union union) 
 
     /** Returns whether the branches only read ascending ranges of the partitions of one stage. */
     private static boolean readsDisjointPartitions(List<Pipeline> branches) {
-        TaskSource.SomePartitions previous = null;
+        MorselSource.SomePartitions previous = null;
         for (Pipeline branch : branches) {
-            if (!(branch.root() instanceof ExchangeRead && branch.source() instanceof TaskSource.SomePartitions source)
+            if (!(branch.root() instanceof ExchangeRead
+                            && branch.source() instanceof MorselSource.SomePartitions source)
                     || (previous != null
                             && (previous.stageId() != source.stageId()
                                     || previous.range().end() > source.range().start()))) {
@@ -87,7 +88,7 @@ record UnionDistributor(Distributor distributor, StepBuilder step, Union union) 
         return previous != null;
     }
 
-    /** Every task of a union runs every branch, so such a branch would repeat its rows in the other branches' tasks. */
+    /** Every morsel of a union runs every branch, so such a branch would repeat its rows in the other branches' morsels. */
     private static boolean mayReturnRowsWithoutInput(Pipeline branch) {
         return PlanTrees.streamNodes(branch.root())
                 .anyMatch(

@@ -22,8 +22,8 @@ record WindowDistributor(Distributor distributor, StepBuilder step, Window windo
     }
 
     private Distribution distributeOver(Pipeline input) {
-        if (input.isSingleTask() || step.getCosts().fitsOneTask(input.estimate())) {
-            return applyWindow(step.toSingleTask(input));
+        if (input.isSingleMorsel() || step.getCosts().fitsOneMorsel(input.estimate())) {
+            return applyWindow(step.toSingleMorsel(input));
         }
         boolean isGlobal = window.partitionKeys().isEmpty();
         boolean isGrouped = input.partitioning().groups(window.partitionKeys());
@@ -61,7 +61,7 @@ record WindowDistributor(Distributor distributor, StepBuilder step, Window windo
     private boolean hasUnplannedHotPartition(Pipeline input) {
         if (window.hotPartitions().isEmpty()
                 || !(input.root() instanceof ExchangeRead
-                        && input.source() instanceof TaskSource.SomePartitions source)) {
+                        && input.source() instanceof MorselSource.SomePartitions source)) {
             return false;
         }
         long largestBytes = Arrays.stream(
@@ -94,14 +94,14 @@ record WindowDistributor(Distributor distributor, StepBuilder step, Window windo
         return (limit == null ? input : input.limit((double) limit)).withColumnsOf(window);
     }
 
-    /** Drops rows whose rank within their task already exceeds the window's limit. */
+    /** Drops rows whose rank within their morsel already exceeds the window's limit. */
     static Pipeline filterByRank(Window window, Pipeline rows) {
         return hasSmallRankLimit(window)
                 ? rows.withRoot(new RankFilter(window.withoutHotPartitions().withInput(rows.root())), rows.estimate())
                 : rows;
     }
 
-    /** Drops each task's rows beyond the limit of a {@code row_number} without partitions, if they are most of its rows. */
+    /** Drops each morsel's rows beyond the limit of a {@code row_number} without partitions, if they are most of its rows. */
     private Pipeline keepFirstRows(Pipeline rows) {
         Long limit = window.findRowLimit();
         if (limit == null || window.orderKeys().isEmpty()) {

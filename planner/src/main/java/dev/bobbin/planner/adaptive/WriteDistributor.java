@@ -5,14 +5,14 @@ import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Sort;
 import dev.bobbin.plan.node.SortKey;
 import dev.bobbin.plan.node.TableWrite;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.plan.stage.TaskInputs;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Chooses the tasks of a table write. A task writes a file for each table partition that it has rows of, so this decides
+ * Chooses the morsels of a table write. A morsel writes a file for each table partition that it has rows of, so this decides
  * the sizes of the files. {@code journal/write-distribution.md} has the measurements.
  */
 record WriteDistributor(Distributor distributor, StepBuilder step, TableWrite write) {
@@ -28,36 +28,41 @@ record WriteDistributor(Distributor distributor, StepBuilder step, TableWrite wr
                 input -> write.estimatedPartitionCount() < 2 ? writeOnePartition(input) : writePartitioned(input));
     }
 
-    /** The tasks that compute the rows write them, unless each would write only a few. */
+    /** The morsels that compute the rows write them, unless each would write only a few. */
     private Distribution writeOnePartition(Pipeline input) {
         Estimate estimate = input.estimate();
         int width = step.getCosts().limits().width();
         double sizeBytes = estimateSizeBytes(input);
-        List<TaskInputs> tasks = step.getTaskPlanner().planWriterTasks(input);
-        if (tasks.size() == 1 || fillsFiles(sizeBytes, tasks)) {
-            return addWriter(input, input.root(), tasks);
+        List<MorselInputs> morsels = step.getMorselPlanner().planWriterMorsels(input);
+        if (morsels.size() == 1 || fillsFiles(sizeBytes, morsels)) {
+            return addWriter(input, input.root(), morsels);
         }
         if (!(input.root() instanceof ExchangeRead) && estimate.work() > 2 * estimate.rowCount()) {
-            // Fewer tasks would slow the computation. The few rows are saved instead, and merged by their exact sizes.
+            // Fewer morsels would slow the computation. The few rows are saved instead, and merged by their exact
+            // sizes.
             return new Deferred(write.withInput(step.addStage(input, new StageOutput.Single())));
         }
-        int threadCount = Math.clamp((long) (sizeBytes / WriterTaskPlanner.getMinFileBytes(step.getCosts())), 1, width);
-        return addWriter(input, input.root(), step.getTaskPlanner().planEqualTasks(input, threadCount));
+        int threadCount =
+                Math.clamp((long) (sizeBytes / WriterMorselPlanner.getMinFileBytes(step.getCosts())), 1, width);
+        return addWriter(input, input.root(), step.getMorselPlanner().planEqualMorsels(input, threadCount));
     }
 
     private Distribution writePartitioned(Pipeline input) {
-        if (step.getCosts().fitsOneTask(input.estimate())) {
+        if (step.getCosts().fitsOneMorsel(input.estimate())) {
             return addWriter(
-                    input, sortRows(input.root()), List.of(step.getTaskPlanner().readAll(input.source())));
+                    input,
+                    sortRows(input.root()),
+                    List.of(step.getMorselPlanner().readAll(input.source())));
         }
         if (input.root() instanceof ExchangeRead read && input.partitioning().hasKeys(write.partitionColumns())) {
-            WriterTaskPlanner planner = new WriterTaskPlanner(step.getCosts(), step.getSizes(), read);
-            return addWriter(input, planner.hasManyPartitionsPerTask() ? sortRows(read) : read, planner.planTasks());
+            WriterMorselPlanner planner = new WriterMorselPlanner(step.getCosts(), step.getSizes(), read);
+            return addWriter(
+                    input, planner.hasManyPartitionsPerMorsel() ? sortRows(read) : read, planner.planMorsels());
         }
-        List<TaskInputs> tasks = step.getTaskPlanner().planWriterTasks(input);
+        List<MorselInputs> morsels = step.getMorselPlanner().planWriterMorsels(input);
         if (write.estimatedPartitionCount() <= MAX_UNSHUFFLED_PARTITION_COUNT
-                && fillsFiles(estimateSizeBytes(input), tasks)) {
-            return addWriter(input, input.root(), tasks);
+                && fillsFiles(estimateSizeBytes(input), morsels)) {
+            return addWriter(input, input.root(), morsels);
         }
         int partitionBits =
                 Math.max(MIN_PARTITION_BITS, step.getPartitionCounts().getPartitionBits(input.estimate()));
@@ -66,15 +71,17 @@ record WriteDistributor(Distributor distributor, StepBuilder step, TableWrite wr
     }
 
     private double estimateSizeBytes(Pipeline input) {
-        return input.source() instanceof TaskSource.Producers saved && input.root() instanceof ExchangeRead
+        return input.source() instanceof MorselSource.Producers saved && input.root() instanceof ExchangeRead
                 ? (double) step.getSizes().getSizeBytes(saved.stageId())
                 : CostModel.estimateSavedBytes(input.estimate());
     }
 
-    /** Returns whether the files are large enough on average if each task writes one for every table partition. */
-    private boolean fillsFiles(double sizeBytes, List<TaskInputs> tasks) {
+    /** Returns whether the files are large enough on average if each morsel writes one for every table partition. */
+    private boolean fillsFiles(double sizeBytes, List<MorselInputs> morsels) {
         return sizeBytes
-                >= write.estimatedPartitionCount() * tasks.size() * WriterTaskPlanner.getMinFileBytes(step.getCosts());
+                >= write.estimatedPartitionCount()
+                        * morsels.size()
+                        * WriterMorselPlanner.getMinFileBytes(step.getCosts());
     }
 
     /** A writer can then complete each file before it opens the next. */
@@ -86,11 +93,11 @@ record WriteDistributor(Distributor distributor, StepBuilder step, TableWrite wr
         return rows instanceof Sort sorted && sorted.keys().equals(sort.keys()) ? rows : sort;
     }
 
-    private Pipeline addWriter(Pipeline input, PlanNode rows, List<TaskInputs> tasks) {
+    private Pipeline addWriter(Pipeline input, PlanNode rows, List<MorselInputs> morsels) {
         return new Pipeline(
                 write.withInput(write.sortKeys().isEmpty() ? rows : sortRows(rows)),
-                new TaskSource.Assigned(step.getTaskPlanner().readAll(input.source()), tasks),
+                new MorselSource.Assigned(step.getMorselPlanner().readAll(input.source()), morsels),
                 Partitioning.NONE,
-                input.estimate().withRowCount(tasks.size()));
+                input.estimate().withRowCount(morsels.size()));
     }
 }

@@ -3,7 +3,7 @@ package dev.bobbin.planner.cost;
 /**
  * The costs that depend on the size of the cluster, in the units of {@link Costs}.
  *
- * @param width the number of task threads
+ * @param width the number of morsel threads
  */
 public record ClusterCosts(int workerCount, int width) {
     /** The optimizer plans for this cluster, so that its plan, which EXPLAIN shows, is the same on every cluster. */

@@ -177,7 +177,7 @@ final class RowwiseDecorrelator {
         return new Rows(new FilterNode(expanded, List.of(kept)), input.present());
     }
 
-    /** Numbers the rows that are equal in the columns that {@code subquery} reads, so that many tasks can do it. */
+    /** Numbers the rows that are equal in the columns that {@code subquery} reads, so that many morsels can do it. */
     private Identified identifyRows(Rows outer, LogicalNode subquery) {
         return identifyRows(outer, getCorrelatedColumns(outer, subquery));
     }

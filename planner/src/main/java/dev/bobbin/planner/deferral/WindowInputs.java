@@ -104,7 +104,7 @@ final class WindowInputs {
 
     /**
      * Adds a column that is null except in the first row of each non-null {@code value}. Its running count replaces {@code count(DISTINCT
-     * value)}, whose state would have to fit in the memory of one task.
+     * value)}, whose state would have to fit in the memory of one morsel.
      */
     private LogicalRelation markFirstOccurrences(LogicalNode input, ColumnReference value) {
         ColumnReference number = allocator.allocate(SimpleType.BIGINT);

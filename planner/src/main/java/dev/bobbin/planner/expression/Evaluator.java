@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /** Evaluates expressions during planning, with the code that workers run. */
 public final class Evaluator {
-    /** A larger constant stays an expression, because every task descriptor carries the plan. */
+    /** A larger constant stays an expression, because every morsel descriptor carries the plan. */
     private static final long MAX_LITERAL_SIZE_BYTES = 64 * 1024;
 
     /** Once the larger constants of a statement total {@link #MAX_FOLDED_BYTES}, only those up to this size are folded. */

@@ -27,7 +27,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Replaces the scans of each catalog's volatile tables by readers of one saved scan of a {@link CombinedTable}. That scan is one task, so the
+ * Replaces the scans of each catalog's volatile tables by readers of one saved scan of a {@link CombinedTable}. That scan is one morsel, so the
  * query sees only the snapshot of its winning attempt.
  */
 final class VolatileScans {

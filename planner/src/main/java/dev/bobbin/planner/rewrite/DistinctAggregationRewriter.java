@@ -30,7 +30,7 @@ import java.util.function.Predicate;
 
 /**
  * Replaces DISTINCT aggregations by grouping on the keys and the distinct values first. That step is partitioned by both,
- * so the values of a frequent key are spread over all tasks. An aggregation of few values stays, because
+ * so the values of a frequent key are spread over all morsels. An aggregation of few values stays, because
  * the operator keeps those as a set for each group, which needs no copy of the rows and no second exchange.
  */
 public final class DistinctAggregationRewriter {

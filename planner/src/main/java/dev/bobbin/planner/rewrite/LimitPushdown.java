@@ -14,7 +14,7 @@ import java.util.List;
 
 /** Repeats a limit or a top-N on the left input of a left or mark join, each of whose rows gives at least one output row. */
 public final class LimitPushdown {
-    /** A larger limit is not worth a second pass through one task. */
+    /** A larger limit is not worth a second pass through one morsel. */
     private static final long MAX_ROW_COUNT = 100_000;
 
     private LimitPushdown() {}

@@ -36,7 +36,7 @@ import java.util.function.Predicate;
 
 /**
  * Rewrites the joins that have no key to partition by, and whose inputs are too large to broadcast, as equality joins.
- * Such a join would otherwise run as one task. The rewrites read an input several times.
+ * Such a join would otherwise run as one morsel. The rewrites read an input several times.
  */
 public final class PartitionableJoins {
     private static final int MAX_DISJUNCT_COUNT = 4;
@@ -44,7 +44,7 @@ public final class PartitionableJoins {
     /** Each rewrite multiplies the plan below it, so nested ones must stop. */
     private static final int MAX_COPIED_NODE_COUNT = 100;
 
-    /** One task joins fewer rows sooner than two divided joins do. */
+    /** One morsel joins fewer rows sooner than two divided joins do. */
     private static final double MIN_DIVIDED_ROW_COUNT = 500_000;
 
     private final ColumnAllocator allocator;

@@ -40,7 +40,7 @@ import java.util.stream.Stream;
 /**
  * Gives a join with two {@link JoinBound bounds}, whose inputs are too large to broadcast, a key to partition by. A sample of the left
  * operands divides them into ranges. Each left row belongs to exactly one range, and a right row is repeated for each range whose left
- * rows it may meet. No pair is found twice, and all matches of a left row are in one task. See journal/inequality-joins.md.
+ * rows it may meet. No pair is found twice, and all matches of a left row are in one morsel. See journal/inequality-joins.md.
  *
  * <p>It runs after error deferral. The operands of bounds never fail.
  */

@@ -28,7 +28,7 @@ import java.util.List;
 /**
  * Gives a spatial join whose inputs are too large to broadcast a key to partition by. A sample of the right input divides the
  * plane into cells. Each left row belongs to exactly one cell, and a right row is repeated for each cell whose left rows it may
- * meet. No pair is found twice, and all matches of a left row are in one task. See journal/spatial-join.md.
+ * meet. No pair is found twice, and all matches of a left row are in one morsel. See journal/spatial-join.md.
  *
  * <p>It runs after error deferral, and catches the errors of the operands, which the join itself then raises.
  */

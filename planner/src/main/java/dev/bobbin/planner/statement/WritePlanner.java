@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 
 /** Puts a {@link TableWrite} on top of the query that computes a statement's rows. */
 record WritePlanner(PlannedChange change, WritePlan write, AnalysisContext context) {
-    /** More than stage planning lets tasks write without repartitioning their rows. */
+    /** More than stage planning lets morsels write without repartitioning their rows. */
     private static final double SCATTERED_PARTITION_COUNT = 1024;
 
     static WritePlanner of(WritePlan write, String updateType, boolean countsRows, AnalysisContext context) {
@@ -63,7 +63,7 @@ record WritePlanner(PlannedChange change, WritePlan write, AnalysisContext conte
     }
 
     /**
-     * A task writes a delete file for each data file that it deletes from. So the rows that a join has scattered are brought
+     * A morsel writes a delete file for each data file that it deletes from. So the rows that a join has scattered are brought
      * together by their old file, and those without one by their partition. The new rows are not sorted.
      */
     PlannedStatement planRowChange(RowChangeAnalyzer.Result changed) {
@@ -89,7 +89,7 @@ record WritePlanner(PlannedChange change, WritePlan write, AnalysisContext conte
         return unsorted.planWrite(query, values, keys, SCATTERED_PARTITION_COUNT);
     }
 
-    /** @param keys expressions over {@code values} that are equal for the rows that one task should write */
+    /** @param keys expressions over {@code values} that are equal for the rows that one morsel should write */
     private PlannedStatement planWrite(
             OptimizedPlan query, List<Expression> values, List<Expression> keys, double keyCount) {
         PlanNode stored = addProjection(query.root(), values);

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.Stage;
-import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.statement.PlannedStatement;
 import dev.bobbin.spi.registry.CatalogLoader;
@@ -54,8 +54,9 @@ class FullSizePlanTest {
         List<Stage> stages = planStages(sql, scale, 8 * TERABYTE / estimatedBytes);
 
         assertThat(sumScannedBytes(stages)).isGreaterThan(30 * TERABYTE);
-        assertThat(stages).allMatch(stage -> stage.tasks().size() <= StageShapes.MAX_MORSEL_COUNT);
-        assertThat(stages.getFirst().tasks()).hasSizeGreaterThan(8 * 250 * THREADS_PER_WORKER);
+        assertThat(stages.stream().map(stage -> stage.morsels().size()))
+                .allMatch(count -> count <= StageShapes.MAX_MORSEL_COUNT);
+        assertThat(stages.getFirst().morsels().size()).isGreaterThan(8 * 250 * THREADS_PER_WORKER);
     }
 
     @ParameterizedTest
@@ -72,7 +73,7 @@ class FullSizePlanTest {
 
         Stage join = stages.get(2);
         assertThat(join.inputStageIds()).containsExactly(0, 1);
-        assertThat(join.tasks().size()).isGreaterThanOrEqualTo(8 * limits.width());
+        assertThat(join.morsels().size()).isGreaterThanOrEqualTo(8 * limits.width());
         assertThat(stages.getFirst().fragment().output().getPartitionCount())
                 .isBetween(8 * 250, threadCount == 4 ? 1 << 14 : 1 << 12);
     }
@@ -81,7 +82,7 @@ class FullSizePlanTest {
     void joinOfFiftyGigabytesHasFewMorsels() {
         List<Stage> stages = planStages(THREE_TABLE_JOIN, 800, 1);
 
-        assertThat(stages.stream().mapToInt(stage -> stage.tasks().size()).sum())
+        assertThat(stages.stream().mapToInt(stage -> stage.morsels().size()).sum())
                 .isBetween(5_000, 25_000);
     }
 
@@ -107,35 +108,37 @@ class FullSizePlanTest {
     @ParameterizedTest
     @CsvSource({"18, 800", "108, 4800", "250, 11111"})
     void morselOfALongScanHasAtMostAboutAnEighthOfAThreadsShare(int workerCount, int scale) {
-        LongSummaryStatistics morselBytes = summarizeTaskBytes(
+        LongSummaryStatistics morselBytes = summarizeMorselBytes(
                 planStages(THREE_TABLE_JOIN, scale, 1, workerCount).getFirst());
 
         assertThat(morselBytes.getMax()).isLessThan(morselBytes.getSum() / workerCount / THREADS_PER_WORKER / 7);
     }
 
     @Test
-    void scanTasksOnASmallClusterDoNotGrowWithTheTable() {
+    void scanMorselsOnASmallClusterDoNotGrowWithTheTable() {
         String sql = "SELECT event_type, sum(dwell_minutes) FROM scan_events GROUP BY 1";
         LongSummaryStatistics smaller =
-                summarizeTaskBytes(planStages(sql, 10_000, 1, 8).getFirst());
+                summarizeMorselBytes(planStages(sql, 10_000, 1, 8).getFirst());
         LongSummaryStatistics larger =
-                summarizeTaskBytes(planStages(sql, 100_000, 1, 8).getFirst());
+                summarizeMorselBytes(planStages(sql, 100_000, 1, 8).getFirst());
 
-        // The table is 10 times as large. Wave counts are rounded, and a task has whole splits.
+        // The table is 10 times as large. Wave counts are rounded, and a morsel has whole splits.
         assertThat((double) larger.getMax() / smaller.getMax()).isLessThan(1.5);
     }
 
-    private static LongSummaryStatistics summarizeTaskBytes(Stage stage) {
-        return stage.tasks().stream().mapToLong(TaskInputs::estimatedSizeBytes).summaryStatistics();
+    private static LongSummaryStatistics summarizeMorselBytes(Stage stage) {
+        return stage.morsels().stream()
+                .mapToLong(MorselInputs::estimatedSizeBytes)
+                .summaryStatistics();
     }
 
-    /** Gives the largest remaining task of each stage to the least loaded thread. */
+    /** Gives the largest remaining morsel of each stage to the least loaded thread. */
     private static double sumBusiestThreadBytes(List<Stage> stages, int threadCount) {
         double totalBytes = 0;
         for (Stage stage : stages) {
             PriorityQueue<Long> threadBytes = new PriorityQueue<>(Collections.nCopies(threadCount, 0L));
-            stage.tasks().stream()
-                    .map(TaskInputs::estimatedSizeBytes)
+            stage.morsels().stream()
+                    .map(MorselInputs::estimatedSizeBytes)
                     .sorted(Comparator.reverseOrder())
                     .forEachOrdered(sizeBytes -> threadBytes.add(threadBytes.remove() + sizeBytes));
             totalBytes += Collections.max(threadBytes);
@@ -145,8 +148,8 @@ class FullSizePlanTest {
 
     private static double sumScannedBytes(List<Stage> stages) {
         return stages.stream()
-                .flatMap(stage -> stage.tasks().stream())
-                .flatMap(task -> task.splits().values().stream())
+                .flatMap(stage -> stage.morsels().stream())
+                .flatMap(morsel -> morsel.splits().values().stream())
                 .flatMap(List::stream)
                 .mapToDouble(Split::sizeBytes)
                 .sum();

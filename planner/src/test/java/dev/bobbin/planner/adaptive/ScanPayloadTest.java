@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ScanPayloadTest {
     @ParameterizedTest
     @ValueSource(strings = {"SELECT * FROM t", "SELECT max(length(text)) FROM t", "SELECT * FROM t ORDER BY 1"})
-    void largeRowsOfASystemTableAreDividedAmongTasks(String sql) {
+    void largeRowsOfASystemTableAreDividedAmongMorsels(String sql) {
         List<List<Value>> rows = Collections.nCopies(80, List.of(Value.of("x".repeat(900_000))));
         MemoryTable table =
                 new MemoryTable("memory", "s", "t", List.of(new Column("text", VarcharType.VARCHAR)), _ -> rows);
@@ -34,8 +34,8 @@ class ScanPayloadTest {
 
         PlanningStep step = AdaptivePlanner.planNextStep(start.inputs(), start.remainingPlan(), new SyntheticStages());
 
-        assertThat(step.stages().getFirst().tasks())
-                .extracting(task -> RecordCodec.encode(task).length)
+        assertThat(step.stages().getFirst().morsels())
+                .extracting(morsel -> RecordCodec.encode(morsel).length)
                 .allMatch(sizeBytes -> sizeBytes < 16 << 20);
     }
 }

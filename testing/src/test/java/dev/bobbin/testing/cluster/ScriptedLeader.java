@@ -158,8 +158,8 @@ final class ScriptedLeader implements AutoCloseable {
                     Map.of()));
             workers.forEach(worker -> worker.send(new DefineStage(1, queryId, stage.id(), descriptor)));
             Map<Integer, Integer> runningEndsByStart = new HashMap<>();
-            for (int start = 0, end; start < stage.tasks().size(); start = end) {
-                end = start + Math.min(taskSizes.getAsInt(), stage.tasks().size() - start);
+            for (int start = 0, end; start < stage.morsels().size(); start = end) {
+                end = start + Math.min(taskSizes.getAsInt(), stage.morsels().size() - start);
                 runningEndsByStart.put(start, end);
                 startAttempt(stage, start, end, random.nextDouble() < shortenedFraction, random);
             }
@@ -182,11 +182,11 @@ final class ScriptedLeader implements AutoCloseable {
         private void startAttempt(Stage stage, int start, int end, boolean shortens, Random random) {
             AttemptId attemptId = new AttemptId(new TaskId(queryId, stage.id(), start), 0, 1, 0);
             Connection<WorkerControlMessage> worker =
-                    workers.get(end - start == stage.tasks().size() ? 1 : random.nextInt(2));
+                    workers.get(end - start == stage.morsels().size() ? 1 : random.nextInt(2));
             worker.send(new StartAttempt(
                     1,
                     attemptId,
-                    stage.tasks().subList(start, end).stream()
+                    stage.morsels().subList(start, end).stream()
                             .map(RecordCodec::encode)
                             .toList(),
                     AttemptPriority.LONG,

@@ -134,7 +134,7 @@ class TaskDivisionTest {
                     List<SavedObject> winners = query.runStage(stage, taskSizes, shortenedFraction, random);
                     boolean writesFiles = stage.fragment().root() instanceof TableWrite;
                     contents.add(new StageContent(
-                            stage.tasks().size(),
+                            stage.morsels().size(),
                             hashBytes(RecordCodec.encode(stage)),
                             writesFiles ? hashFiles(winners) : hashOutput(stage, winners)));
                     if (writesFiles) {

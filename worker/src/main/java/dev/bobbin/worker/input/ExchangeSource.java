@@ -3,7 +3,7 @@ package dev.bobbin.worker.input;
 import dev.bobbin.core.codec.BlockSource;
 import dev.bobbin.core.codec.FrameRange;
 import dev.bobbin.core.error.BobbinException;
-import dev.bobbin.execution.task.TaskEnvironment;
+import dev.bobbin.execution.task.MorselEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import java.nio.ByteBuffer;
@@ -16,7 +16,7 @@ public final class ExchangeSource extends BlockSource {
     private static final int BYTES_PER_REPORT = 16 << 10;
 
     private final int stageId;
-    private final TaskEnvironment environment;
+    private final MorselEnvironment environment;
     private final DoubleConsumer progressListener;
     private final SliceBlocks reader;
     private long expectedRowCount;
@@ -24,7 +24,7 @@ public final class ExchangeSource extends BlockSource {
     private long reportedBytes = -BYTES_PER_REPORT;
 
     public ExchangeSource(
-            ExchangeRead read, SliceBlocks reader, TaskEnvironment environment, DoubleConsumer progressListener) {
+            ExchangeRead read, SliceBlocks reader, MorselEnvironment environment, DoubleConsumer progressListener) {
         super(read.savedTypes(), read.outputColumns());
         stageId = read.stageId();
         this.environment = environment;

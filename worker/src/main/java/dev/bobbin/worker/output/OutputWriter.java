@@ -6,7 +6,7 @@ import dev.bobbin.core.vector.Batch;
 interface OutputWriter {
     void add(Batch batch);
 
-    /** Reports the memory that the task's operators now hold. It is never called during another call. */
+    /** Reports the memory that the morsel's operators now hold. It is never called during another call. */
     default void setOperatorBytes(long sizeBytes) {}
 
     /** Writes what remains, and returns the object's partition count. */

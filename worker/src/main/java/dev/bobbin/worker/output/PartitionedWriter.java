@@ -10,7 +10,7 @@ import java.util.function.BiConsumer;
 
 /** Writes the output of a stage that another stage reads. Each full buffer becomes one run of ascending partitions. */
 final class PartitionedWriter implements OutputWriter {
-    /** About one frame, so that a task sends its first runs while it computes. Later runs grow, to keep a long task's runs few. */
+    /** About one frame, so that a morsel sends its first runs while it computes. Later runs grow, to keep a long morsel's runs few. */
     private static final long FIRST_BUFFER_BYTES_PER_BUCKET = 64 << 10;
 
     private static final double BUFFER_GROWTH_FACTOR = 1.15;

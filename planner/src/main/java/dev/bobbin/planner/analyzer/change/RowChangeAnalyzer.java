@@ -49,7 +49,7 @@ public final class RowChangeAnalyzer {
      * @param rows the table's columns and the lineage of the row to add, the row ID of the row to delete, and whether there is a row to add
      * @param filter over the indexes of the table's columns; it is true for at least the rows that the statement matches
      * @param isFilterExact whether {@code filter} is the statement's whole condition
-     * @param hasJoin whether a join may scatter the rows of one file over many tasks
+     * @param hasJoin whether a join may scatter the rows of one file over many morsels
      */
     public record Result(Relation rows, Expression filter, boolean isFilterExact, boolean hasJoin) {}
 

@@ -1,11 +1,11 @@
 package dev.bobbin.planner.adaptive;
 
 import dev.bobbin.plan.stage.ExchangeSlice;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.plan.stage.TaskInputs;
-import dev.bobbin.planner.adaptive.TaskSource.PartitionedInput;
-import dev.bobbin.planner.adaptive.TaskWaves.Range;
+import dev.bobbin.planner.adaptive.MorselSource.PartitionedInput;
+import dev.bobbin.planner.adaptive.MorselWaves.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * Gives each morsel the same partitions of every input, or the same buckets of one partition. Only the sizes of partitions are known. Their
  * buckets are assumed to be equal, except that one of them has what a partition exceeds the median by.
  */
-final class PartitionTaskPlanner {
+final class PartitionMorselPlanner {
     /** A smaller unit is large only because all are. Splitting it would read the other inputs again and again. */
     private static final double MIN_HOT_TO_MEDIAN_RATIO = 3;
 
@@ -53,7 +53,7 @@ final class PartitionTaskPlanner {
     private final int groupLength;
     private final double maxSharedFetchBytes;
 
-    PartitionTaskPlanner(List<PartitionedInput> sources, StageSizes sizes, PlanningLimits limits) {
+    PartitionMorselPlanner(List<PartitionedInput> sources, StageSizes sizes, PlanningLimits limits) {
         maxSharedFetchBytes = MAX_SHARED_FETCH_FRACTION * limits.sharedMemoryBytes();
         int partitionCount = sources.stream()
                 .mapToInt(input -> sizes.getPartitionCount(input.stageId()))
@@ -113,19 +113,19 @@ final class PartitionTaskPlanner {
     }
 
     /** Returns the morsels in the order of their partitions. */
-    List<TaskInputs> planTasks(TaskWaves waves) {
-        return planTasks(waves, 0, partitionSizes.length);
+    List<MorselInputs> planMorsels(MorselWaves waves) {
+        return planMorsels(waves, 0, partitionSizes.length);
     }
 
     /** Returns the morsels of the partitions {@code [start, end)}. */
-    List<TaskInputs> planTasks(TaskWaves waves, int start, int end) {
+    List<MorselInputs> planMorsels(MorselWaves waves, int start, int end) {
         boolean hasTooFewBuckets = (long) partitionSizes.length * bucketCount
                 < (long) PartitionCounts.MIN_PARTITIONS_PER_THREAD * waves.waveSize();
         return waves.assignUnits(Arrays.copyOfRange(partitionSizes, start, end)).stream()
                 .map(range ->
-                        new Range(start + range.start(), start + range.end(), range.sizeBytes(), range.taskCount()))
+                        new Range(start + range.start(), start + range.end(), range.sizeBytes(), range.morselCount()))
                 .flatMap(range ->
-                        range.taskCount() > 1 && bucketCount > 1 ? separatePartitions(range) : Stream.of(range))
+                        range.morselCount() > 1 && bucketCount > 1 ? separatePartitions(range) : Stream.of(range))
                 .flatMap(range -> divideRange(range, hasTooFewBuckets).stream())
                 .toList();
     }
@@ -134,14 +134,14 @@ final class PartitionTaskPlanner {
     private Stream<Range> separatePartitions(Range range) {
         return IntStream.range(range.start(), range.end())
                 .mapToObj(index -> new Range(index, index + 1, partitionSizes[index], (int) Math.max(
-                        1, Math.round((double) range.taskCount() * partitionSizes[index] / range.sizeBytes()))));
+                        1, Math.round((double) range.morselCount() * partitionSizes[index] / range.sizeBytes()))));
     }
 
     /**
      * Divides {@code range} by bucket. If that is not enough, it also divides its largest divisible input by offset, and each of those parts
      * reads all of the other inputs.
      */
-    private List<TaskInputs> divideRange(Range range, boolean hasTooFewBuckets) {
+    private List<MorselInputs> divideRange(Range range, boolean hasTooFewBuckets) {
         InputSizes largest = inputs.getFirst();
         long largestBytes = 0;
         for (InputSizes input : inputs) {
@@ -153,14 +153,14 @@ final class PartitionTaskPlanner {
             }
         }
         long otherBytes = range.sizeBytes() - largestBytes;
-        double morselBytes = Math.max(1, (double) range.sizeBytes() / range.taskCount());
+        double morselBytes = Math.max(1, (double) range.sizeBytes() / range.morselCount());
         boolean hot = isHot(
                 Arrays.stream(partitionSizes, range.start(), range.end()).max().orElseThrow(),
                 Math.clamp(Math.round(medianBytes / morselBytes), 1, bucketCount));
         int maxBucketPartCount =
                 (hot ? otherBytes : range.sizeBytes()) > maxSharedFetchBytes ? MAX_REPEATED_FETCH_COUNT : bucketCount;
         int bucketPartCount = Math.clamp(
-                hot ? Math.round(otherBytes / morselBytes) : range.taskCount(),
+                hot ? Math.round(otherBytes / morselBytes) : range.morselCount(),
                 1,
                 Math.min(bucketCount, maxBucketPartCount));
         // A morsel with one more of a few buckets would be far above its share, so more morsels get equal counts.
@@ -171,12 +171,12 @@ final class PartitionTaskPlanner {
         int offsetPartCount = Math.clamp(
                 Math.ceilDiv(largestBytes, Math.max(1, otherBytes)),
                 1,
-                hot ? range.taskCount() : hasTooFewBuckets ? Math.max(1, range.taskCount() / bucketPartCount) : 1);
+                hot ? range.morselCount() : hasTooFewBuckets ? Math.max(1, range.morselCount() / bucketPartCount) : 1);
         ExchangeSlice whole = getSlice(largest, range);
         List<ExchangeSlice> parts =
                 offsetPartCount == 1 ? List.of(whole) : largest.divider().divideEqually(whole, offsetPartCount);
 
-        List<TaskInputs> morsels = new ArrayList<>();
+        List<MorselInputs> morsels = new ArrayList<>();
         int firstBucket = range.start() * bucketCount;
         long rangeBucketCount = (long) (range.end() - range.start()) * bucketCount;
         for (ExchangeSlice part : parts) {
@@ -189,7 +189,7 @@ final class PartitionTaskPlanner {
                     ExchangeSlice slice = input.source().equals(largest.source()) ? part : getSlice(input, range);
                     slices.put(input.source().inputId(), selectBuckets(slice, input.output(), start, end, fraction));
                 }
-                morsels.add(new TaskInputs(
+                morsels.add(new MorselInputs(
                         Map.of(), slices, (long) (fraction * (otherBytes + largestBytes / parts.size()))));
             }
         }

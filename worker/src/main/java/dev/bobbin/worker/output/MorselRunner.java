@@ -3,22 +3,22 @@ package dev.bobbin.worker.output;
 import dev.bobbin.core.statistics.OperatorStatistics;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.execution.MorselOutput;
 import dev.bobbin.execution.StageExecution;
-import dev.bobbin.execution.TaskOutput;
 import dev.bobbin.execution.partition.Partitioner;
-import dev.bobbin.execution.task.TaskEnvironment;
+import dev.bobbin.execution.task.MorselEnvironment;
 import dev.bobbin.plan.stage.Fragment;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.plan.stage.TaskInputs;
 import java.util.List;
 
-/** Runs one task's operators and encodes their rows as the stage's output. */
-public record TaskRunner(Fragment fragment, StageExecution execution) {
+/** Runs one morsel's operators and encodes their rows as the stage's output. */
+public record MorselRunner(Fragment fragment, StageExecution execution) {
     public record Result(int partitionCount, List<OperatorStatistics> operators) {}
 
-    public Result run(TaskInputs inputs, TaskEnvironment environment, BlockSink sink) {
+    public Result run(MorselInputs inputs, MorselEnvironment environment, BlockSink sink) {
         OutputWriter writer = createWriter(environment, sink);
-        try (TaskOutput source = execution.openTask(inputs, environment)) {
+        try (MorselOutput source = execution.openMorsel(inputs, environment)) {
             source.setMemoryListener(writer::setOperatorBytes);
             for (Batch batch = source.next(); batch != null; batch = source.next()) {
                 writer.add(batch);
@@ -30,7 +30,7 @@ public record TaskRunner(Fragment fragment, StageExecution execution) {
         }
     }
 
-    private OutputWriter createWriter(TaskEnvironment environment, BlockSink sink) {
+    private OutputWriter createWriter(MorselEnvironment environment, BlockSink sink) {
         List<Type> types = fragment.root().getOutputTypes();
         return switch (fragment.output()) {
             case StageOutput.Single _ ->

@@ -5,8 +5,8 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.bobbin.core.codec.BlockSource;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.execution.task.MorselEnvironment;
 import dev.bobbin.execution.task.SpillSpace;
-import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.TextNotation;
@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The environment of a task that runs on a dedicated thread. */
-final class LocalTaskEnvironment implements TaskEnvironment, AutoCloseable {
+final class LocalMorselEnvironment implements MorselEnvironment, AutoCloseable {
     private final TaskId taskId;
     private final Session session;
     private final Catalogs catalogs;
@@ -29,7 +29,7 @@ final class LocalTaskEnvironment implements TaskEnvironment, AutoCloseable {
     private final Set<TextNotation> textNotations;
     private @Nullable Path spillDirectory;
 
-    LocalTaskEnvironment(
+    LocalMorselEnvironment(
             TaskId taskId,
             Session session,
             Catalogs catalogs,

@@ -11,7 +11,7 @@ import java.util.Map;
  * Finds the cancelled morsels whose threads do not return, as in a read from a hung mount. Their memory stays in use, so only as many
  * lose their slots as fit in the standard task memory of all threads. One thread uses it.
  */
-final class StuckAttempts {
+final class StuckMorsels {
     /** The timeout counts heartbeats, so that a pause of the process is no part of it. */
     static final long TIMEOUT_HEARTBEAT_COUNT = 10_000 / WorkerControlMessage.HEARTBEAT_INTERVAL_MILLIS;
 
@@ -19,7 +19,7 @@ final class StuckAttempts {
     private final Map<MorselRun, Long> retainedBytes = new HashMap<>();
     private long availableBytes;
 
-    StuckAttempts(WorkerInfo info) {
+    StuckMorsels(WorkerInfo info) {
         availableBytes = info.taskMemoryBytes() * info.threadCount();
     }
 

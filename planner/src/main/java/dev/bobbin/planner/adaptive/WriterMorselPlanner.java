@@ -2,23 +2,23 @@ package dev.bobbin.planner.adaptive;
 
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
-import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.plan.stage.MorselInputs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * Divides a stage that is hashed by a table's partition keys among writer tasks, by exact sizes. A table partition goes to
- * one task, and so to one file, unless it is too large for that.
+ * Divides a stage that is hashed by a table's partition keys among writer morsels, by exact sizes. A table partition goes to
+ * one morsel, and so to one file, unless it is too large for that.
  */
-final class WriterTaskPlanner {
+final class WriterMorselPlanner {
     /** No table partition is divided into files smaller than this to keep more threads busy. */
     private static final long MIN_FILE_BYTES = 16 << 20;
-    /** The smallest input that justifies a further task. */
-    private static final long MIN_TASK_BYTES = 1 << 20;
-    /** Bounds the files that a task has open, since their buffers share its memory. */
-    private static final int MAX_HASH_PARTITIONS_PER_TASK = 16;
+    /** The smallest input that justifies a further morsel. */
+    private static final long MIN_MORSEL_BYTES = 1 << 20;
+    /** Bounds the files that a morsel has open, since their buffers share its memory. */
+    private static final int MAX_HASH_PARTITIONS_PER_MORSEL = 16;
 
     private final CostModel costs;
     private final SliceDivider divider;
@@ -26,7 +26,7 @@ final class WriterTaskPlanner {
     private final long[] partitionSizes;
     private final long totalBytes;
 
-    WriterTaskPlanner(CostModel costs, StageSizes sizes, ExchangeRead read) {
+    WriterMorselPlanner(CostModel costs, StageSizes sizes, ExchangeRead read) {
         this.costs = costs;
         this.read = read;
         divider = new SliceDivider(sizes, read.stageId());
@@ -39,30 +39,30 @@ final class WriterTaskPlanner {
     }
 
     /** With n table partitions, a fraction exp(-n / m) of m hash partitions is empty. This detects n above 4 m. */
-    boolean hasManyPartitionsPerTask() {
+    boolean hasManyPartitionsPerMorsel() {
         long emptyCount =
                 Arrays.stream(partitionSizes).filter(size -> size == 0).count();
         return emptyCount < Math.exp(-4) * partitionSizes.length;
     }
 
-    /** Returns the largest tasks first, so that the threads finish together. */
-    List<TaskInputs> planTasks() {
+    /** Returns the largest morsels first, so that the threads finish together. */
+    List<MorselInputs> planMorsels() {
         long shareBytes = totalBytes / costs.limits().width();
         long maxFileBytes = Math.clamp(
                 shareBytes / 2, getMinFileBytes(costs), costs.settings().maxTaskInputBytes());
         // The rows of merged partitions fit in the writer's buffers, so none is flushed as a small row group.
         long maxMergedBytes = Math.min(
-                Math.max(MIN_TASK_BYTES, shareBytes / 4), costs.limits().taskMemoryBytes() / 4);
-        List<TaskInputs> tasks = new ArrayList<>();
+                Math.max(MIN_MORSEL_BYTES, shareBytes / 4), costs.limits().taskMemoryBytes() / 4);
+        List<MorselInputs> morsels = new ArrayList<>();
         for (int start = 0, end; start < partitionSizes.length; start = end) {
             end = findMergedEnd(start, Math.min(maxMergedBytes, maxFileBytes));
             ExchangeSlice slice = StageSizes.createSlice(partitionSizes, start, end);
             int partCount = Math.clamp(slice.sizeBytes() / maxFileBytes, 1, StageShapes.MAX_MORSEL_COUNT);
             divider.divideEqually(slice, partCount)
-                    .forEach(part -> tasks.add(TaskPlanner.readSlice(read.inputId(), part)));
+                    .forEach(part -> morsels.add(MorselPlanner.readSlice(read.inputId(), part)));
         }
-        tasks.sort(Comparator.comparingLong(TaskInputs::estimatedSizeBytes).reversed());
-        return tasks;
+        morsels.sort(Comparator.comparingLong(MorselInputs::estimatedSizeBytes).reversed());
+        return morsels;
     }
 
     /** A range above {@code maxMergedBytes} has only one partition that is not empty. */
@@ -74,7 +74,7 @@ final class WriterTaskPlanner {
             if (sizeBytes == 0) {
                 continue;
             }
-            boolean full = nonEmptyCount == MAX_HASH_PARTITIONS_PER_TASK || mergedBytes + sizeBytes > maxMergedBytes;
+            boolean full = nonEmptyCount == MAX_HASH_PARTITIONS_PER_MORSEL || mergedBytes + sizeBytes > maxMergedBytes;
             if (nonEmptyCount > 0 && full) {
                 return end;
             }

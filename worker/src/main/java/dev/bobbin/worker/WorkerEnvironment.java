@@ -5,13 +5,13 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.execution.task.MorselEnvironment;
 import dev.bobbin.execution.task.SpillSpace;
-import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.FileFingerprint;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.Split;
-import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.plan.stage.TextNotation;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.worker.input.AttemptInputs;
@@ -24,11 +24,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Gives one morsel's operators their inputs and their share of the CPU. It holds a CPU permit until it is closed. */
-final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
+final class WorkerEnvironment implements MorselEnvironment, AutoCloseable {
     private final WorkerContext context;
     private final Attempt attempt;
     private final MorselRun morsel;
-    private final TaskInputs inputs;
+    private final MorselInputs inputs;
     private final AttemptInputs.MorselInputs exchangeInputs;
 
     private final Map<Integer, Double> sliceProgress = new HashMap<>();
@@ -41,7 +41,7 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
     private long sliceStartNanos;
 
     /** {@code onSlotIdle} runs when another morsel may start, because this one waits for data. */
-    AttemptEnvironment(WorkerContext context, MorselRun morsel, TaskInputs inputs, Runnable onSlotIdle) {
+    WorkerEnvironment(WorkerContext context, MorselRun morsel, MorselInputs inputs, Runnable onSlotIdle) {
         this.onSlotIdle = onSlotIdle;
         attempt = morsel.getAttempt();
         spillSpace = context.spillQuota().openAccount(attempt.getId());

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The services that a worker provides to the operators of one morsel. Only its thread calls it. */
-public interface TaskEnvironment {
+public interface MorselEnvironment {
     /** Returns the ID that the morsel would have as a task of its own. */
     TaskId getTaskId();
 
@@ -50,12 +50,12 @@ public interface TaskEnvironment {
     }
 
     /**
-     * Yields the CPU to a task of higher priority if one waits, and throws if the attempt was cancelled. Every loop calls it at
+     * Yields the CPU to a morsel of higher priority if one waits, and throws if the attempt was cancelled. Every loop calls it at
      * least every few milliseconds.
      */
     void yieldIfNeeded();
 
-    /** Returns the result of {@code work}, which other tasks wait for. */
+    /** Returns the result of {@code work}, which other morsels wait for. */
     default <T> T runSharedWork(Supplier<T> work) {
         return work.get();
     }
@@ -63,13 +63,13 @@ public interface TaskEnvironment {
     /** Runs {@code action} if the attempt fails or is cancelled, even after its operators have ended. */
     void addFailureAction(Runnable action);
 
-    /** Reports the fraction of the task's input that has been read. */
+    /** Reports the fraction of the morsel's input that has been read. */
     void reportProgress(double fraction);
 
-    /** Adds to the task's statistics what a scan has read from a table, before filters. */
+    /** Adds to the morsel's statistics what a scan has read from a table, before filters. */
     default void recordScannedInput(long rowCount, long sizeBytes) {}
 
-    /** Adds to the task's statistics the size of the files that it has written to a table. */
+    /** Adds to the morsel's statistics the size of the files that it has written to a table. */
     default void recordWrittenFiles(long sizeBytes) {}
 
     /** Waits for {@code future} without holding the CPU, and throws if the attempt is cancelled meanwhile. */

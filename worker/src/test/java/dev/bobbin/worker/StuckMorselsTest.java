@@ -17,8 +17,8 @@ import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.stage.Fragment;
+import dev.bobbin.plan.stage.MorselInputs;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spool.client.SpoolClient;
@@ -36,7 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class StuckAttemptsTest {
+class StuckMorselsTest {
     private static final QueryId QUERY_ID = new QueryId("q_c1");
     private static final long LOG_ID = 1;
     private static final long MEMORY_BYTES = 1 << 24;
@@ -62,7 +62,7 @@ class StuckAttemptsTest {
                         new CancelAttempts(1, List.of(stuck.attemptId())),
                         createStartCommand(1))
                 .forEach(command -> worker.handle(command, LOG_ID, _ -> {}));
-        for (int count = 0; count < StuckAttempts.TIMEOUT_HEARTBEAT_COUNT; count++) {
+        for (int count = 0; count < StuckMorsels.TIMEOUT_HEARTBEAT_COUNT; count++) {
             assertThat(worker.listRunningMorsels())
                     .extracting(morsel -> morsel.getAttempt().getId())
                     .containsExactly(stuck.attemptId());
@@ -78,18 +78,18 @@ class StuckAttemptsTest {
         WorkerContext context = createContext(directory);
         CpuScheduler cpu = context.shortResources().cpu();
         MorselRun morsel = new Attempt(context, createStartCommand(0), new WorkerStage(encodeStage())).startMorsel();
-        StuckAttempts stuckAttempts = new StuckAttempts(context.info());
-        try (AttemptEnvironment environment =
-                new AttemptEnvironment(context, morsel, new TaskInputs(Map.of(), Map.of(), 0), () -> {})) {
+        StuckMorsels stuckMorsels = new StuckMorsels(context.info());
+        try (WorkerEnvironment environment =
+                new WorkerEnvironment(context, morsel, new MorselInputs(Map.of(), Map.of(), 0), () -> {})) {
 
             CompletableFuture<Void> otherPermit = cpu.acquire(AttemptPriority.SHORT);
             for (int count = 0; count < 3; count++) {
                 environment.yieldIfNeeded();
-                assertThat(stuckAttempts.selectMorsels(List.of(morsel))).isEmpty();
+                assertThat(stuckMorsels.selectMorsels(List.of(morsel))).isEmpty();
             }
             assertThat(otherPermit).isNotDone();
 
-            assertThat(stuckAttempts.selectMorsels(List.of(morsel))).isEmpty();
+            assertThat(stuckMorsels.selectMorsels(List.of(morsel))).isEmpty();
             assertThat(otherPermit).isDone();
 
             cpu.release();

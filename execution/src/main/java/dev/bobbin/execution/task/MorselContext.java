@@ -7,12 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 
-/** The memory accounting, random seeds and clean-up actions of one task, or of one piece of a shared input. */
-public final class TaskContext implements AutoCloseable {
-    /** Keeps every in-memory column below the size limit of a vector, however much memory the task has. */
+/** The memory accounting, random seeds and clean-up actions of one morsel, or of one piece of a shared input. */
+public final class MorselContext implements AutoCloseable {
+    /** Keeps every in-memory column below the size limit of a vector, however much memory the morsel has. */
     private static final long MAX_HOLDER_BYTES = 900L << 20;
 
-    private final TaskEnvironment environment;
+    private final MorselEnvironment environment;
     private final Runnable yieldHook;
     private final long memoryLimitBytes;
     private final List<OperatorContext> memoryHolders = new ArrayList<>();
@@ -24,9 +24,9 @@ public final class TaskContext implements AutoCloseable {
 
     /**
      * @param yieldHook calls the environment's yield point
-     * @param randomSeed distinguishes the task or the piece from the others of its stage
+     * @param randomSeed distinguishes the morsel or the piece from the others of its stage
      */
-    public TaskContext(TaskEnvironment environment, Runnable yieldHook, long memoryLimitBytes, long randomSeed) {
+    public MorselContext(MorselEnvironment environment, Runnable yieldHook, long memoryLimitBytes, long randomSeed) {
         this.environment = environment;
         this.yieldHook = yieldHook;
         this.memoryLimitBytes = memoryLimitBytes;
@@ -35,7 +35,7 @@ public final class TaskContext implements AutoCloseable {
         this.randomSeed = ValueHasher.combine(ValueHasher.hashLong(stageSeed), ValueHasher.hashLong(randomSeed));
     }
 
-    public TaskEnvironment getEnvironment() {
+    public MorselEnvironment getEnvironment() {
         return environment;
     }
 
@@ -95,7 +95,7 @@ public final class TaskContext implements AutoCloseable {
         return Math.min(Math.max(guaranteedBytes, availableBytes), MAX_HOLDER_BYTES);
     }
 
-    /** Runs {@code action} when the task ends. */
+    /** Runs {@code action} when the morsel ends. */
     public void addCleanupAction(Runnable action) {
         cleanupActions.add(action);
     }

@@ -1,0 +1,71 @@
+package dev.bobbin.planner.adaptive;
+
+import dev.bobbin.plan.stage.MorselInputs;
+import dev.bobbin.plan.stage.Split;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** How the leaves of a pipeline can be divided among morsels. */
+sealed interface MorselSource {
+    /** One morsel reads everything. */
+    record OneMorsel(MorselInputs inputs) implements MorselSource {}
+
+    /** The morsels are chosen already, and together read {@code all}. */
+    record Assigned(MorselInputs all, List<MorselInputs> morsels) implements MorselSource {}
+
+    /** Each morsel reads some of a scan's splits. */
+    record Splits(int inputId, List<Split> splits) implements MorselSource {}
+
+    /** Each morsel reads the same table buckets from every scan. */
+    record Buckets(List<Splits> scans) implements MorselSource {
+        /** Returns the splits by the index of their bucket. */
+        static SortedMap<Integer, List<Split>> groupSplits(List<Split> splits) {
+            return splits.stream()
+                    .collect(Collectors.groupingBy(
+                            split -> Objects.requireNonNull(split.bucket()).index(),
+                            TreeMap::new,
+                            Collectors.toList()));
+        }
+
+        int getBucketCount() {
+            return Objects.requireNonNull(scans.getFirst().splits().getFirst().bucket())
+                    .count();
+        }
+    }
+
+    /** Each morsel reads a part of a stage's partition 0. */
+    record Producers(int inputId, int stageId) implements MorselSource {}
+
+    /** Each morsel reads the same range of partitions from every input. */
+    record Partitions(List<PartitionedInput> inputs) implements MorselSource {
+        Partitions keepWhole() {
+            return new Partitions(inputs.stream()
+                    .map(input -> new PartitionedInput(input.inputId(), input.stageId(), false))
+                    .toList());
+        }
+    }
+
+    /** Each morsel reads from a range of one stage's partitions. */
+    record SomePartitions(int inputId, int stageId, RemainingPlan.PartitionRange range) implements MorselSource {}
+
+    /**
+     * Each morsel reads one part of {@code left} and one part of {@code right}, and every pair of parts has a morsel.
+     *
+     * @param splitsRight whether {@code right} may have more than one part
+     */
+    record Grid(Pipeline left, Pipeline right, boolean splitsRight) implements MorselSource {}
+
+    /** Each morsel reads for one branch of a union. */
+    record Branches(List<Pipeline> branches) implements MorselSource {}
+
+    /**
+     * One input of {@link Partitions}.
+     *
+     * @param divisible whether a large partition may be divided among morsels that each read the whole of that
+     *     partition from the other inputs
+     */
+    record PartitionedInput(int inputId, int stageId, boolean divisible) {}
+}
